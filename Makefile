@@ -17,7 +17,6 @@ export CGO_ENABLED = 0
 build:
 	go build -o bin/ ./cmd/...
 	go build -tags faults -o bin/faults/ ./cmd/...
-	scripts/link-former-names bin bin/faults
 
 # docs/operating/INSTALL.md describes these three. After `make build`, `sudo make install` compiles nothing and needs no Go.
 PREFIX ?= /usr/local

@@ -41,13 +41,14 @@
 package api
 
 import (
+	reflect "reflect"
+	sync "sync"
+	unsafe "unsafe"
+
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	emptypb "google.golang.org/protobuf/types/known/emptypb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
-	reflect "reflect"
-	sync "sync"
-	unsafe "unsafe"
 )
 
 const (
@@ -553,13 +554,8 @@ func (x *RevokeRequest) GetExpires() int64 {
 }
 
 type SwitchRulesRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Rules uint32                 `protobuf:"varint,1,opt,name=rules,proto3" json:"rules,omitempty"`
-	// What an earlier switch to those rules left has been mended, so its alarm ends. "ledgerline switch-rules" does both.
-	Migrated bool `protobuf:"varint,2,opt,name=migrated,proto3" json:"migrated,omitempty"`
-	// The caller knows that rules 6 keep a trash, and has marked the store of contents against the collect of release 0.4.0, or has no store.
-	// A switch to rules 6 is refused without it.
-	StoreMarked   bool `protobuf:"varint,3,opt,name=store_marked,json=storeMarked,proto3" json:"store_marked,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rules         uint32                 `protobuf:"varint,1,opt,name=rules,proto3" json:"rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -599,20 +595,6 @@ func (x *SwitchRulesRequest) GetRules() uint32 {
 		return x.Rules
 	}
 	return 0
-}
-
-func (x *SwitchRulesRequest) GetMigrated() bool {
-	if x != nil {
-		return x.Migrated
-	}
-	return false
-}
-
-func (x *SwitchRulesRequest) GetStoreMarked() bool {
-	if x != nil {
-		return x.StoreMarked
-	}
-	return false
 }
 
 // CopyRangeRequest asks for the first 2 MiB or so of the records from start, before end.
@@ -3328,7 +3310,7 @@ type RetainRequest struct {
 	Follow     bool                   `protobuf:"varint,4,opt,name=follow,proto3" json:"follow,omitempty"`
 	RetainMode RetainMode             `protobuf:"varint,5,opt,name=retain_mode,json=retainMode,proto3,enum=ledgerline.v1.RetainMode" json:"retain_mode,omitempty"`
 	Until      *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=until,proto3" json:"until,omitempty"`
-	// With no mode, clear a default retention of an earlier release. Rules 6 set none.
+	// With no mode, clear a default retention of an earlier release. None can be set.
 	AsDefault     bool   `protobuf:"varint,7,opt,name=as_default,json=asDefault,proto3" json:"as_default,omitempty"`
 	PeriodS       uint64 `protobuf:"varint,8,opt,name=period_s,json=periodS,proto3" json:"period_s,omitempty"`
 	Override      bool   `protobuf:"varint,9,opt,name=override,proto3" json:"override,omitempty"`
@@ -5470,11 +5452,9 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
 	"\tissued_by\x18\x03 \x01(\x03R\bissuedBy\x12\x18\n" +
-	"\aexpires\x18\x04 \x01(\x03R\aexpires\"i\n" +
+	"\aexpires\x18\x04 \x01(\x03R\aexpires\"6\n" +
 	"\x12SwitchRulesRequest\x12\x14\n" +
-	"\x05rules\x18\x01 \x01(\rR\x05rules\x12\x1a\n" +
-	"\bmigrated\x18\x02 \x01(\bR\bmigrated\x12!\n" +
-	"\fstore_marked\x18\x03 \x01(\bR\vstoreMarked\"\x82\x01\n" +
+	"\x05rules\x18\x01 \x01(\rR\x05rulesJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\x82\x01\n" +
 	"\x10CopyRangeRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12#\n" +

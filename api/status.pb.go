@@ -7,12 +7,13 @@
 package api
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 )
 
 const (
@@ -54,8 +55,6 @@ type CellStatus struct {
 	Rules uint32 `protobuf:"varint,80,opt,name=rules,proto3" json:"rules,omitempty"`
 	// The newest rules that every node's program has, but at most the next after the cell's. The cell can be switched to them.
 	AttestedRules uint32 `protobuf:"varint,81,opt,name=attested_rules,json=attestedRules,proto3" json:"attested_rules,omitempty"`
-	// The cell has left rules 5, and `ledgerline switch-rules` has yet to end its migration.
-	Migrating bool `protobuf:"varint,180,opt,name=migrating,proto3" json:"migrating,omitempty"`
 	// This gateway has had no voted reply for 0.7 s. If it has no clients, it asks for itself.
 	NotAnswering bool `protobuf:"varint,170,opt,name=not_answering,json=notAnswering,proto3" json:"not_answering,omitempty"`
 	// 0 unless a recovery or an admission may have lost writes. Their versions and inodes were then below
@@ -232,13 +231,6 @@ func (x *CellStatus) GetAttestedRules() uint32 {
 		return x.AttestedRules
 	}
 	return 0
-}
-
-func (x *CellStatus) GetMigrating() bool {
-	if x != nil {
-		return x.Migrating
-	}
-	return false
 }
 
 func (x *CellStatus) GetNotAnswering() bool {
@@ -1386,7 +1378,7 @@ var File_api_status_proto protoreflect.FileDescriptor
 
 const file_api_status_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/status.proto\x12\rledgerline.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x94\a\n" +
+	"\x10api/status.proto\x12\rledgerline.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfd\x06\n" +
 	"\n" +
 	"CellStatus\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x14\n" +
@@ -1410,8 +1402,7 @@ const file_api_status_proto_rawDesc = "" +
 	"\x0fcells_announced\x18\x10 \x01(\rR\x0ecellsAnnounced\x120\n" +
 	"\atraffic\x18\x11 \x01(\v2\x16.ledgerline.v1.TrafficR\atraffic\x12\x14\n" +
 	"\x05rules\x18P \x01(\rR\x05rules\x12%\n" +
-	"\x0eattested_rules\x18Q \x01(\rR\rattestedRules\x12\x1d\n" +
-	"\tmigrating\x18\xb4\x01 \x01(\bR\tmigrating\x12$\n" +
+	"\x0eattested_rules\x18Q \x01(\rR\rattestedRules\x12$\n" +
 	"\rnot_answering\x18\xaa\x01 \x01(\bR\fnotAnswering\x12\x1e\n" +
 	"\n" +
 	"lost_below\x18\xca\x02 \x01(\x04R\tlostBelow\x12=\n" +
@@ -1420,7 +1411,7 @@ const file_api_status_proto_rawDesc = "" +
 	"\n" +
 	"room_bytes\x18\xee\n" +
 	" \x01(\x04H\x00R\troomBytes\x88\x01\x01B\r\n" +
-	"\v_room_bytes\"\xdd\x01\n" +
+	"\v_room_bytesJ\x06\b\xb4\x01\x10\xb5\x01\"\xdd\x01\n" +
 	"\aTraffic\x122\n" +
 	"\n" +
 	"read_waits\x18\x01 \x03(\v2\x13.ledgerline.v1.WaitR\treadWaits\x124\n" +

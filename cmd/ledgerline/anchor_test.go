@@ -24,25 +24,9 @@ func expectAnchored(t *testing.T, s *client.Session, dirs ...string) {
 }
 
 func TestRepeatingOlderLocksProtectsTheirPaths(t *testing.T) {
-	cell, c, s := startWithSession(t)
-	ctx, until := t.Context(), time.Now().Add(time.Hour)
-	cell.Follow(meta.Rules5)
-	for _, dir := range []string{"/held", "/retained", "/free", "/vault"} {
-		must(s.Mkdir(ctx, dir, 0o755))
-		if dir == "/vault" {
-			must(s.MakeVault(ctx, dir, meta.Compliance, time.Hour, time.Hour))
-		}
-		must(s.Create(ctx, dir+"/f", 0o644, client.Content{}))
-	}
-	must(s.Mkdir(ctx, "/linked", 0o755))
-	must(s.Link(ctx, "/retained/f", "/linked/f"))
-	must(s.Link(ctx, "/retained/f", "/linked/g"))
-	must(s.Mkdir(ctx, "/other", 0o755))
-	must(s.Link(ctx, "/held/f", "/other/f"))
-	must(s.Hold(ctx, "/held/f", "case"))
-	must(s.Retain(ctx, "/retained/f", meta.Compliance, until))
-	vault := must(s.Hold(ctx, "/vault", "case"))
-	cell.Follow(meta.Rules6)
+	_, c, s := startFrom(t, "older-locks")
+	ctx, until := t.Context(), time.Date(2200, 1, 1, 0, 0, 0, 0, time.UTC)
+	vault := must(c.Stat(ctx, "/vault"))
 
 	must(0, runLine(t, io.Discard, "retain --repeat /"))
 	expectAnchored(t, s, "/held", "/other", "/retained", "/linked")
@@ -68,23 +52,20 @@ func TestARetentionProtectsThePathOfEveryLink(t *testing.T) {
 }
 
 func TestDefaultsAreClearedButNeverSet(t *testing.T) {
-	cell, c, s := startWithSession(t)
+	_, c, s := startFrom(t, "defaults")
 	ctx := t.Context()
-	cell.Follow(meta.Rules5)
-	must(s.Mkdir(ctx, "/deeds", 0o755))
 	err := runLine(t, io.Discard, "retain --default 1d /deeds")
 	if !errors.Is(err, meta.Invalid) || !strings.Contains(err.Error(), "vault create") {
 		t.Errorf("setting a default gave %v", err)
 	}
-	must(s.Do(ctx, &meta.Request{Op: meta.OpRetain, Path: "/deeds", Flags: meta.Default, RetainMode: meta.Compliance, Period: 3600}))
-	must(s.MkdirAll(ctx, "/deeds/a/b", 0o755))
-	must(s.Create(ctx, "/deeds/a/empty", 0o644, client.Content{}))
-	sealed := must(s.Create(ctx, "/deeds/a/sealed", 0o644, client.Content{Size: 1, Digest: meta.Digest{1}}))
+	_, err = s.Create(ctx, "/deeds/f", 0o644, client.Content{})
+	if !errors.Is(err, meta.Retained) {
+		t.Errorf("a deposit beneath a default gave %v", err)
+	}
+	sealed := must(c.Stat(ctx, "/deeds/a/sealed"))
 
-	// Only rules 6 can clear a file's.
-	for i, cleared := range []string{"/deeds/a/b", "/deeds/a/empty"} {
-		cell.Follow(meta.Rules5 + meta.Rules(i))
-		must(0, runLine(t, io.Discard, "retain -r --default 0 --mode none /"))
+	must(0, runLine(t, io.Discard, "retain -r --default 0 --mode none /"))
+	for _, cleared := range []string{"/deeds/a/b", "/deeds/a/empty"} {
 		if must(c.Stat(ctx, cleared)).DefaultMode != 0 {
 			t.Errorf("%s keeps its default", cleared)
 		}

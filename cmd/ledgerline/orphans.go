@@ -37,7 +37,7 @@ const maxSurveys = 5
 // keep what a volume held while it was uncounted. The root's are checked again only if it has a limit.
 func (in *invocation) correctAccounts(job backup.Job, cell backup.Live, account uint64) error {
 	for range maxSurveys {
-		wrong, err := job.Survey(in.ctx, cell, utc(0), func(backup.Lock) {})
+		wrong, err := job.Survey(in.ctx, cell)
 		i := slices.IndexFunc(wrong, func(a backup.Account) bool { return a.Account == account&meta.MaxNumber })
 		isLast := false
 		if i < 0 {

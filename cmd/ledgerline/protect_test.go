@@ -20,18 +20,11 @@ func TestARecursiveLockCoversAFileThatMovesToWhereItHasBeen(t *testing.T) {
 		"retain -r --until 2200-01-01T00:00:00Z /case": func(a *meta.Attr) bool { return a.RetainMode == meta.Governance },
 	} {
 		t.Run(line, func(t *testing.T) {
-			cell, c, s := startWithSession(t)
+			// Only a hold of rules 5, by another link, leaves the box free to move.
+			cell, c, _ := startFrom(t, "held-by-another-link")
 			listInOrder(t)
 			ctx := t.Context()
-			must(s.MkdirAll(ctx, "/case/a", 0o755))
-			last := must(s.MkdirAll(ctx, "/case/z", 0o755))
-			must(s.Mkdir(ctx, "/case/z/box", 0o755))
-			must(s.Create(ctx, "/case/z/box/evidence", 0o644, client.Content{}))
-			// Only a hold of rules 5, by another link, leaves the box free to move.
-			cell.Follow(meta.Rules5)
-			must(s.Link(ctx, "/case/z/box/evidence", "/outside"))
-			must(s.Do(ctx, &meta.Request{Op: meta.OpHold, Path: "/outside", Name: "old"}))
-			cell.Follow(meta.NewestRules)
+			last := must(c.Stat(ctx, "/case/z"))
 			cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
 				if calls[0].Op == meta.OpList && calls[0].At == last.Inode {
 					cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpRename, Path: "/case/z/box", ToPath: "/case/a/box"}})

@@ -14,12 +14,23 @@ import (
 
 	"ledgerline/client"
 	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/internal/lab/frozen"
 	"ledgerline/meta"
 )
 
 // startWithSession starts a cell for the commands of this process, and opens an administrator's session.
 func startWithSession(t *testing.T) (*gatewaytest.Cell, *client.Client, *client.Session) {
+	return withSession(t, gatewaytest.Start(t, 1))
+}
+
+// startFrom begins with a state of testdata.
+func startFrom(t *testing.T, state string) (*gatewaytest.Cell, *client.Client, *client.Session) {
 	cell := gatewaytest.Start(t, 1)
+	cell.Restore(frozen.Records(t, state))
+	return withSession(t, cell)
+}
+
+func withSession(t *testing.T, cell *gatewaytest.Cell) (*gatewaytest.Cell, *client.Client, *client.Session) {
 	config := cell.Config(gatewaytest.Admin)
 	t.Setenv(configVariable, config)
 	c := must(client.Dial(t.Context(), must(client.LoadConfig(config)), client.Options{Patience: time.Minute}))

@@ -20,7 +20,7 @@ import (
 	"ledgerline/meta"
 )
 
-// mostCalls is the size of the largest bundle that these tests send. A round brings two.
+// mostCalls is the size of the largest bundle that these tests send. One of writes and one of reads come with each round.
 const mostCalls = 200
 
 // stickler is a machine that holds its host to the contract of package variant.
@@ -144,7 +144,9 @@ type scramble struct {
 	stalled string
 
 	// rounds has every one from round 1. Those before next have been sent to the present subscription.
-	rounds       []*wire.Delivery
+	rounds []*wire.Delivery
+	// placements has the reads that follow each.
+	placements   []*wire.Placement
 	next         uint64
 	subscription uint64
 	epoch        uint64
@@ -182,29 +184,21 @@ func pathFor(round uint64) string { return fmt.Sprint(round) }
 const (
 	writesID = iota
 	readsID
-	sparedID
 )
 
-// newRound has writes, reads, and reads that the leader has left out because two seats have answered them.
-func (s *scramble) newRound(path string, size int) (encoded []byte, reads [][]byte) {
-	pack := func(op meta.Op) []byte {
-		request := meta.Request{Op: op, Path: path}
-		return slices.Repeat(wire.AppendItem(nil, request.Append(new(meta.Caller).Append(nil))), 1+s.random.IntN(size))
-	}
-	calls := pack(meta.OpStat)
-	digest := wire.Hash(calls)
-	encoded, err := proto.Marshal(&wire.Round{
-		Rules:  uint32(meta.OldestRules),
-		Writes: []*wire.Bundle{{Gateway: "g1", Id: writesID, Calls: pack(meta.OpUnlink)}},
-		Reads: []*wire.Bundle{
-			{Gateway: "g1", Id: readsID, Reads: true, Digest: digest[:]},
-			{Gateway: "g1", Id: sparedID, Reads: true, Digest: digest[:]},
-		},
-	})
+func (s *scramble) newBundle(id uint64, op meta.Op, path string, size int) *wire.Bundle {
+	request := meta.Request{Op: op, Path: path}
+	count := 1 + s.random.IntN(size)
+	calls := slices.Repeat(wire.AppendItem(nil, request.Append(new(meta.Caller).Append(nil))), count)
+	return &wire.Bundle{Gateway: "g1", Id: id, Reads: op.IsRead(), Count: uint32(count), Cost: uint32(count), Calls: calls}
+}
+
+func (s *scramble) newRound(path string, size int) []byte {
+	encoded, err := proto.Marshal(&wire.Round{Rules: uint32(meta.OldestRules), Writes: []*wire.Bundle{s.newBundle(writesID, meta.OpUnlink, path, size)}})
 	if err != nil {
 		s.t.Fatal(err)
 	}
-	return encoded, [][]byte{calls, nil}
+	return encoded
 }
 
 func newScramble(t *testing.T, seed uint64, rounds, size int) *scramble {
@@ -213,7 +207,8 @@ func newScramble(t *testing.T, seed uint64, rounds, size int) *scramble {
 	hash := zero
 	for number := uint64(1); number <= uint64(rounds); number++ {
 		d := &wire.Delivery{Number: number, PreviousHash: hash}
-		d.Round, d.Reads = s.newRound(pathFor(number), size)
+		d.Round = s.newRound(pathFor(number), size)
+		s.placements = append(s.placements, &wire.Placement{Round: number, Bundle: s.newBundle(readsID, meta.OpStat, pathFor(number), size)})
 		hash = wire.RoundHash(hash, number, d.Round)
 		d.Hash = hash
 		s.rounds = append(s.rounds, d)
@@ -247,8 +242,7 @@ func (s *scramble) flush() {
 			s.next = status.WantedRound
 		}
 		for _, reply := range letter.GetReplies().GetReplies() {
-			s.machine.require(reply.Bundle != sparedID, "answered reads that it was spared")
-			s.answered = reply.Round
+			s.answered = max(s.answered, reply.Round)
 		}
 	}
 }
@@ -281,13 +275,14 @@ func (s *scramble) deliver() {
 	}
 	unsent := s.rounds[s.next-1:]
 	m := &wire.Deliveries{Subscription: s.subscription, Deliveries: unsent[:min(1+s.random.IntN(20), len(unsent))]}
+	m.Placements = s.placements[s.next-1:][:len(m.Deliveries)]
 	unsent = unsent[len(m.Deliveries):]
 	s.next += uint64(len(m.Deliveries))
 	if len(unsent) > 0 {
-		m.Preview = &wire.Preview{Number: s.next, Round: unsent[0].Round, Reads: unsent[0].Reads}
+		m.Preview = &wire.Preview{Number: s.next, Round: unsent[0].Round}
 	}
 	if len(unsent) > 0 && s.random.IntN(2) == 0 {
-		m.Preview.Round, m.Preview.Reads = s.newRound("overruled", mostCalls)
+		m.Preview.Round = s.newRound("overruled", mostCalls)
 	}
 	s.tell(&wire.Message{Body: &wire.Message_Deliveries{Deliveries: m}})
 }
@@ -318,7 +313,7 @@ func TestTheHostKeepsItsContractWhicheverWorkerIsSlow(t *testing.T) {
 			s.deliver()
 		}
 		m := s.machine
-		m.require(s.answered == rounds && m.plans == 0 && m.views == 0, "came to rest with rounds unanswered, or with plans or views alive")
+		m.require(s.answered == rounds && m.plans == 0 && m.views == 1, "came to rest with rounds unanswered, or with more than its newest view")
 		m.require(m.mostViews <= variant.MaxViews, "had too many views")
 		m.require(m.mostCalls < variant.MaxPreparedCalls+2*mostCalls, "had too many calls prepared")
 		if t.Failed() {

@@ -130,13 +130,16 @@ func (s *seat) executeSome() error {
 	return nil
 }
 
-// passExecuted sends rounds on to be read without waiting for the end of their job. A challenger whose
+// passExecuted sends rounds on to the journal without waiting for the end of their job. A challenger whose
 // job ended before a slow round would otherwise overtake a holder that is no slower.
 func (s *seat) passExecuted() {
 	for range len(s.toExecute.executed) {
 		step := <-s.toExecute.executed
 		s.toExecute.rounds--
-		s.toRead.waiting = append(s.toRead.waiting, step)
 		s.firings.applied(&step.round, step.results.Void)
+		s.keepView(step)
+		s.discard(step)
+		s.unjournaledBytes += step.resultBytes()
+		s.toJournal.waiting = append(s.toJournal.waiting, step)
 	}
 }

@@ -22,8 +22,6 @@ import (
 // rules. Once a version is released its line never changes: an executor that differed
 // would be judged a liar during an upgrade. docs/developing/VERSIONS.md says what to do instead.
 var fingerprints = map[meta.Rules]string{
-	5: "2b56b12ee4727f73f93895b9",
-	6: "cc27480fcfb265f03160ca45",
 	7: "fbff14dcab0c96ee81260f53",
 }
 
@@ -113,10 +111,9 @@ type script struct {
 func (s *script) play(t *testing.T, machine variant.Machine, number uint64) record.Batch {
 	writes, writeOps := s.bundle(false)
 	reads, readOps := s.bundle(true)
-	readDigest := wire.Hash(reads)
 	round := &wire.Round{
 		Rules: uint32(s.rules), WallTime: int64(number) * 1e9, LeaseTime: 40 * number, Seed: wire.Number(number), Purge: number%50 == 0,
-		Writes: []*wire.Bundle{{Calls: writes}}, Reads: []*wire.Bundle{{Reads: true, Digest: readDigest[:]}},
+		Writes: []*wire.Bundle{{Calls: writes}},
 	}
 	for _, lease := range s.leases {
 		if lease.Deadline <= round.LeaseTime {
@@ -135,13 +132,13 @@ func (s *script) play(t *testing.T, machine variant.Machine, number uint64) reco
 	if err != nil {
 		t.Fatal(err)
 	}
-	step := newStep(number, encoded, [][]byte{reads})
+	step := newStep(number, encoded)
 	step.commit(&wire.Delivery{Number: number, Hash: wire.RoundHash(s.chain, number, nil)})
-	run(t, machine, step)
+	replies := run(t, machine, step, reads)
 	s.chain = step.seal(s.chain)
 	s.sum.Write(s.chain)
 	s.learn(writeOps, step.bundles[0].replies)
-	s.learn(readOps, step.bundles[1].replies)
+	s.learn(readOps, replies)
 	return step.results.Changes
 }
 

@@ -103,12 +103,11 @@ func (r *rig) tell(m *wire.Message) []nodetest.Letter {
 
 func (r *rig) show(view *wire.View) { r.tell(&wire.Message{Body: &wire.Message_View{View: view}}) }
 
-// execute delivers a round with one read, one decision, and a write for each reply in
+// execute delivers a round with one decision, and a write for each reply in
 // the results. It returns the host's vote and the monitor that this went to, if it voted.
 func (r *rig) execute(results variant.Results) (vote []byte, to string) {
 	call := wire.AppendItem(nil, []byte("call"))
-	digest := wire.Hash(call)
-	round := &wire.Round{Rules: uint32(meta.OldestRules), Decisions: []uint64{1, 1}, Reads: []*wire.Bundle{{Gateway: "g1", Reads: true, Digest: digest[:]}}}
+	round := &wire.Round{Rules: uint32(meta.OldestRules), Decisions: []uint64{1, 1}}
 	for i := range results.Ends {
 		round.Writes = append(round.Writes, &wire.Bundle{Gateway: "g1", Id: uint64(i + 1), Calls: call})
 	}
@@ -117,7 +116,7 @@ func (r *rig) execute(results variant.Results) (vote []byte, to string) {
 		r.t.Fatal(err)
 	}
 	r.round++
-	delivery := &wire.Delivery{Number: r.round, PreviousHash: r.hash, Round: encoded, Reads: [][]byte{call}}
+	delivery := &wire.Delivery{Number: r.round, PreviousHash: r.hash, Round: encoded}
 	r.hash = wire.RoundHash(r.hash, r.round, encoded)
 	delivery.Hash = r.hash
 	r.machine.results = results

@@ -15,13 +15,13 @@ func (s *seat) accept(m *wire.Deliveries) {
 		}
 	}
 	if p := m.Preview; p != nil && p.Number == s.next+uint64(len(s.previews)) {
-		s.previews = append(s.previews, s.queue(p.Number, p.Round, p.Reads))
+		s.previews = append(s.previews, s.queue(p.Number, p.Round))
 	}
 	s.acceptPlacements(m.Placements)
 }
 
-func (s *seat) queue(number uint64, round []byte, reads [][]byte) *step {
-	step := newStep(number, round, reads)
+func (s *seat) queue(number uint64, round []byte) *step {
+	step := newStep(number, round)
 	s.toPrepare = append(s.toPrepare, step)
 	return step
 }
@@ -40,7 +40,7 @@ func (s *seat) extend(d *wire.Delivery) {
 		s.previews = slices.Delete(s.previews, 0, 1)
 	case len(d.Round) > 0:
 		s.dropPreviews()
-		s.queue(d.Number, d.Round, d.Reads).commit(d)
+		s.queue(d.Number, d.Round).commit(d)
 	default:
 		s.resubscribe()
 		return

@@ -13,7 +13,7 @@ import (
 	"ledgerline/meta"
 )
 
-// newListings is a host that is about to be sent some rounds which are full of the longest listings, while one kind of its workers stands still.
+// newListings is a host that is about to be sent some rounds with the longest listings after each, while one kind of its workers stands still.
 func newListings(t *testing.T, rounds uint64, stalled string) *scramble {
 	s := newScramble(t, 0, 0, 0)
 	for s.work() {
@@ -24,14 +24,14 @@ func newListings(t *testing.T, rounds uint64, stalled string) *scramble {
 		request := meta.Request{Op: meta.OpList, Path: pathFor(number)}
 		count := meta.RoundWeight / request.Weight()
 		calls := slices.Repeat(wire.AppendItem(nil, request.Append(new(meta.Caller).Append(nil))), int(count))
-		digest := wire.Hash(calls)
-		bundle := &wire.Bundle{Gateway: "g1", Id: readsID, Reads: true, Digest: digest[:], Cost: uint32(count * request.Weight())}
-		encoded, err := proto.Marshal(&wire.Round{Rules: uint32(meta.OldestRules), Reads: []*wire.Bundle{bundle}})
+		bundle := &wire.Bundle{Gateway: "g1", Id: readsID, Reads: true, Calls: calls, Count: uint32(count), Cost: uint32(count * request.Weight())}
+		encoded, err := proto.Marshal(&wire.Round{Rules: uint32(meta.OldestRules), Writes: []*wire.Bundle{s.newBundle(writesID, meta.OpUnlink, pathFor(number), 1)}})
 		if err != nil {
 			t.Fatal(err)
 		}
-		d := &wire.Delivery{Number: number, PreviousHash: hash, Round: encoded, Reads: [][]byte{calls}, Hash: wire.RoundHash(hash, number, encoded)}
+		d := &wire.Delivery{Number: number, PreviousHash: hash, Round: encoded, Hash: wire.RoundHash(hash, number, encoded)}
 		s.rounds = append(s.rounds, d)
+		s.placements = append(s.placements, &wire.Placement{Round: number, Bundle: bundle})
 		hash = d.Hash
 	}
 	return s
@@ -62,7 +62,7 @@ func TestASeatThatLagsPreparesFewListings(t *testing.T) {
 	s.expectAllAnswered()
 }
 
-// wordy is a machine that answers every read with a full page, and counts the bytes.
+// wordy is a machine that makes the last reply of each round long, and counts the bytes.
 type wordy struct {
 	variant.Machine
 	page     []byte
@@ -71,23 +71,16 @@ type wordy struct {
 
 func (m *wordy) Apply(round *variant.Round, plan variant.Plan, now time.Duration, out *variant.Results) (variant.View, error) {
 	view, err := m.Machine.Apply(round, plan, now, out)
-	return wordyView{view, m}, err
-}
-
-type wordyView struct {
-	variant.View
-	of *wordy
-}
-
-func (v wordyView) Read(_ *meta.Call, _ variant.Plan, _ int, dst []byte) ([]byte, error) {
-	v.of.answered.Add(int64(len(v.of.page)))
-	return append(dst, v.of.page...), nil
+	out.Replies = append(out.Replies, m.page...)
+	out.Ends[len(out.Ends)-1] = len(out.Replies)
+	m.answered.Add(int64(len(m.page)))
+	return view, err
 }
 
 func TestASeatWithASlowJournalHoldsFewReplies(t *testing.T) {
 	s := newListings(t, 200, "journal")
 	seat := s.host.(*Host).seat
-	machine := &wordy{Machine: seat.machine, page: make([]byte, meta.PageBytes)}
+	machine := &wordy{Machine: seat.machine, page: make([]byte, 1<<20)}
 	seat.machine = machine
 	s.drain()
 	if held := machine.answered.Load() >> 20; held > 100 {

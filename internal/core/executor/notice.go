@@ -3,7 +3,6 @@ package executor
 import (
 	"ledgerline/internal/core/notice"
 	"ledgerline/internal/core/wire"
-	"ledgerline/meta"
 )
 
 // notify tells the gateways which cache leases a round has recalled, and which feeds it has changed if it ends a notice.
@@ -15,8 +14,7 @@ func (s *seat) notify(step *step) {
 	if step.leaps() {
 		return // it expires cursors without changing their feeds, and the gap wakes every watcher
 	}
-	// Until the switch, a gateway may be of the last release, which closes a link that brings a notice.
-	if n == nil || step.round.Rules < meta.Rules6 {
+	if n == nil {
 		return
 	}
 	s.tellGateways(&wire.Message{Body: &wire.Message_Notice{Notice: n}})

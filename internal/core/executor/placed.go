@@ -52,7 +52,7 @@ func (p *placedReads) busy() bool { return slices.Contains(p.laneBusy[:], true) 
 // roomForPlans is how many prepared calls the rounds must leave to the reads: a batch for each lane, and the last round's
 // excess. A read without a plan waits for the disk by itself, so a seat with a backlog would otherwise fall further behind.
 func (p *placedReads) roomForPlans() int {
-	if len(p.views) == 0 || p.views[0].rules < meta.Rules6 {
+	if len(p.views) == 0 {
 		return 0
 	}
 	return int(readLanes*batchWeight + meta.RoundWeight)
@@ -93,7 +93,7 @@ func (s *seat) releaseViews() {
 	p := &s.placed
 	for len(p.views) > 0 {
 		oldest := p.views[0]
-		mayBePlacedAt := len(p.views) == 1 && oldest.rules >= meta.Rules6
+		mayBePlacedAt := len(p.views) == 1
 		if mayBePlacedAt || oldest.readers > 0 || len(p.waiting) > 0 && p.waiting[0].Round <= oldest.round {
 			return
 		}

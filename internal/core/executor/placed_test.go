@@ -13,7 +13,7 @@ import (
 	"ledgerline/meta"
 )
 
-// placing is a scramble under rules 6, in which one bundle of reads, whose ID is placedID, follows each round.
+// placing is a scramble in which one bundle of reads, whose ID is placedID, follows each round.
 type placing struct {
 	*scramble
 	size int
@@ -21,7 +21,7 @@ type placing struct {
 	read map[uint64]bool
 }
 
-const placedID = sparedID + 1
+const placedID = readsID + 1
 
 func (s *scramble) pack(op meta.Op, round uint64, count int) []byte {
 	request := meta.Request{Op: op, Path: pathFor(round)}
@@ -33,7 +33,7 @@ func newPlacing(t *testing.T, seed, rounds uint64, size int) *placing {
 	hash := make([]byte, sha256.Size)
 	for number := uint64(1); number <= rounds; number++ {
 		writes := &wire.Bundle{Gateway: "g1", Id: writesID, Calls: s.pack(meta.OpUnlink, number, size)}
-		encoded, err := proto.Marshal(&wire.Round{Rules: uint32(meta.Rules6), Writes: []*wire.Bundle{writes}})
+		encoded, err := proto.Marshal(&wire.Round{Rules: uint32(meta.OldestRules), Writes: []*wire.Bundle{writes}})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -93,7 +93,7 @@ func (s *seat) passPrepared() {
 	}
 }
 
-// prepare makes a plan for each round of a batch, and for each of its bundles of reads.
+// prepare makes a plan for each round of a batch.
 func prepare(machine variant.Machine, batch []*step) error {
 	var tasks []func() error
 	calls := 0
@@ -104,12 +104,6 @@ func prepare(machine variant.Machine, batch []*step) error {
 			s.plan, err = machine.Prepare(&s.round)
 			return err
 		})
-		for _, b := range s.readBundles() {
-			tasks = append(tasks, func() (err error) {
-				b.plan, err = machine.PrepareReads(s.callsOf(b))
-				return err
-			})
-		}
 	}
 	return inParallel(tasks, min(1+calls/laneCalls, prepareThreads))
 }

@@ -51,7 +51,7 @@ type seat struct {
 	toPrepare, preparing []*step
 	laneBusy             [prepareLanes]bool
 	toExecute            execution
-	toRead, toJournal    stage
+	toJournal            stage
 	// These count the calls and the weight of the rounds that a lane has been given, until they are released.
 	plannedCalls  int
 	plannedWeight meta.Weight
@@ -94,14 +94,10 @@ type stage struct {
 	busy    bool
 }
 
-// take returns the next batch of at most so many rounds, if the worker is free.
-func (s *stage) take(most int) []*step { return s.takeFirst(min(batchLength(s.waiting), most)) }
-
-// takeAll is for the journal. A sync costs about the same whatever it holds, so
+// takeAll returns the next batch, if the worker is free. A sync costs about the same whatever it holds, so
 // with batches of a bounded size a slow disk would limit the rate as well as add a wait.
-func (s *stage) takeAll() []*step { return s.takeFirst(min(len(s.waiting), batchRounds)) }
-
-func (s *stage) takeFirst(length int) []*step {
+func (s *stage) takeAll() []*step {
+	length := min(len(s.waiting), batchRounds)
 	if s.busy || length == 0 {
 		return nil
 	}
@@ -140,13 +136,13 @@ func (s *seat) started(machine variant.Machine, from *wire.Certificate) {
 func (s *seat) stop() {
 	s.next = 0
 	s.toExecute.halted.Store(true)
-	if s.stopping || s.machine == nil || slices.Contains(s.laneBusy[:], true) || s.toExecute.jobs > 0 || s.toRead.busy || s.toJournal.busy || s.placed.busy() {
+	if s.stopping || s.machine == nil || slices.Contains(s.laneBusy[:], true) || s.toExecute.jobs > 0 || s.toJournal.busy || s.placed.busy() {
 		return
 	}
 	s.stopping = true
 	s.dropPreviews()
 	s.toExecute.withdraw()
-	unreleased := slices.Concat(s.preparing, s.toExecute.waiting, s.toRead.waiting)
+	unreleased := slices.Concat(s.preparing, s.toExecute.waiting)
 	s.executing.Do(func() error {
 		for _, step := range unreleased {
 			step.release()
@@ -184,7 +180,6 @@ func (s *seat) flush() {
 	}
 	s.passPrepared()
 	s.passExecuted()
-	s.startReading()
 	s.startPlacedReads()
 	s.startJournaling()
 	s.conclude()

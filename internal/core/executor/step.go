@@ -1,7 +1,6 @@
 package executor
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"sync"
@@ -18,14 +17,13 @@ import (
 
 // step is one round on its way through a seat.
 type step struct {
-	// encoded and reads are the round as it was sent, and size their bytes.
+	// encoded is the round as it was sent.
 	encoded []byte
-	reads   [][]byte
 	size    int
 	// unpacked is set from unpack until decode. callCount is at least the length of calls.
 	unpacked  *wire.Round
 	callCount int
-	// weight is that of its writes, and of the reads that came with it.
+	// weight is that of its writes.
 	weight   meta.Weight
 	prepared bool
 	// dropped is set for a preview that was given up while a lane had it.
@@ -37,12 +35,10 @@ type step struct {
 	leapAt  int64
 	revokes bool
 
-	// calls holds the writes and then the reads, from decode until release.
-	calls *[]meta.Call
-	// bundles holds the write bundles and then, from firstRead, the reads that came with the round.
-	bundles   []*bundle
-	firstRead int
-	round     variant.Round
+	// calls holds the writes, from decode until release.
+	calls   *[]meta.Call
+	bundles []*bundle
+	round   variant.Round
 
 	// plan and view are nil once they have been released.
 	plan variant.Plan
@@ -57,9 +53,7 @@ type bundle struct {
 	*wire.Bundle
 	// Its calls are those of the step from first up to end.
 	first, end int
-	// plan is for reads, and nil once it has been released.
-	plan    variant.Plan
-	replies []byte
+	replies    []byte
 }
 
 var (
@@ -67,12 +61,8 @@ var (
 	resultBuffers = sync.Pool{New: func() any { return new(variant.Results) }}
 )
 
-func newStep(number uint64, encoded []byte, reads [][]byte) *step {
-	s := &step{encoded: encoded, reads: reads, size: len(encoded), round: variant.Round{Number: number}}
-	for _, calls := range reads {
-		s.size += len(calls)
-	}
-	return s
+func newStep(number uint64, encoded []byte) *step {
+	return &step{encoded: encoded, size: len(encoded), round: variant.Round{Number: number}}
 }
 
 func (s *step) commit(d *wire.Delivery) {
@@ -81,10 +71,6 @@ func (s *step) commit(d *wire.Delivery) {
 }
 
 func (s *step) tentative() bool { return s.entry == nil }
-
-func (s *step) readBundles() []*bundle { return s.bundles[s.firstRead:] }
-
-func (s *step) callsOf(b *bundle) []meta.Call { return (*s.calls)[b.first:b.end:b.end] }
 
 // unpack goes as far as is needed to count the round's calls and weight.
 func (s *step) unpack() error {
@@ -100,12 +86,6 @@ func (s *step) unpack() error {
 		s.callCount += countItems(b.Calls)
 		s.weight += meta.Weight(b.Cost)
 	}
-	for i, calls := range s.reads {
-		s.callCount += countItems(calls)
-		if len(calls) > 0 && i < len(s.unpacked.Reads) {
-			s.weight += meta.Weight(s.unpacked.Reads[i].Cost)
-		}
-	}
 	if s.unpacked.LeapAt != 0 {
 		s.callCount++
 	}
@@ -119,15 +99,15 @@ func countItems(packed []byte) (count int) {
 	return count
 }
 
-// decode decodes the round's writes, and those of its reads that it holds the digests of.
+// decode decodes the round's writes.
 func (s *step) decode() {
 	round := s.unpacked
 	s.unpacked = nil
 	rules := wire.RulesOf(round)
 	s.calls = callBuffers.Get().(*[]meta.Call)
-	s.bundles = make([]*bundle, 0, len(round.Writes)+len(s.reads))
+	s.bundles = make([]*bundle, 0, len(round.Writes))
 	for _, b := range round.Writes {
-		s.addBundle(b, b.Calls, rules)
+		s.addBundle(b, rules)
 	}
 	s.revokes = len(round.Control.GetRevoke()) > 0
 	s.leapAt = round.LeapAt
@@ -135,13 +115,7 @@ func (s *step) decode() {
 		// Even this write draws a number, so the globals are among the changes.
 		*s.calls = append(*s.calls, invalidCall(false))
 	}
-	s.firstRead = len(s.bundles)
 	writes := len(*s.calls)
-	for i, calls := range s.reads[:min(len(s.reads), len(round.Reads))] {
-		if digest := wire.Hash(calls); bytes.Equal(digest[:], round.Reads[i].Digest) {
-			s.addBundle(round.Reads[i], calls, rules)
-		}
-	}
 	s.round = variant.Round{
 		Number: s.round.Number, Rules: rules, WallTime: round.WallTime, LeaseTime: round.LeaseTime, Purge: round.Purge, Writes: (*s.calls)[:writes:writes],
 	}
@@ -152,9 +126,9 @@ func (s *step) decode() {
 	}
 }
 
-func (s *step) addBundle(b *wire.Bundle, packed []byte, rules meta.Rules) {
+func (s *step) addBundle(b *wire.Bundle, rules meta.Rules) {
 	first := len(*s.calls)
-	*s.calls = appendCalls(*s.calls, packed, b.Reads, rules)
+	*s.calls = appendCalls(*s.calls, b.Calls, false, rules)
 	s.bundles = append(s.bundles, &bundle{Bundle: b, first: first, end: len(*s.calls)})
 }
 
@@ -182,7 +156,7 @@ func invalidCall(read bool) meta.Call {
 	return meta.Call{Request: meta.Request{Op: meta.OpRmdir}}
 }
 
-// execute applies the round, and keeps the view that its reads are answered from.
+// execute applies the round, and keeps the view for the reads that are placed after it.
 func (s *step) execute(machine variant.Machine, now time.Duration) (err error) {
 	writes := len(s.round.Writes)
 	s.spare = resultBuffers.Get().(*variant.Results)
@@ -197,26 +171,14 @@ func (s *step) execute(machine variant.Machine, now time.Duration) (err error) {
 	return nil
 }
 
-// resultBytes is for a round whose reads have been answered, and that has not been sealed.
-func (s *step) resultBytes() int {
-	bytes := len(s.results.Replies) + len(s.results.Changes)
-	for _, b := range s.readBundles() {
-		bytes += len(b.replies)
-	}
-	return bytes
-}
+// resultBytes is for a round that has been executed, and not yet sealed.
+func (s *step) resultBytes() int { return len(s.results.Replies) + len(s.results.Changes) }
 
-// release gives up the view and the plans of a round that has been prepared, and then the calls that they may point into.
+// release gives up the view and the plan of a round that has been prepared, and then the calls that they may point into.
 func (s *step) release() {
 	if s.plan != nil {
 		s.plan.Release()
 		s.plan = nil
-	}
-	for _, b := range s.readBundles() {
-		if b.plan != nil {
-			b.plan.Release()
-			b.plan = nil
-		}
 	}
 	if s.view != nil {
 		s.view.Release()
@@ -236,7 +198,7 @@ func recycle(calls *[]meta.Call) {
 // extended over them.
 func (s *step) seal(chain []byte) []byte {
 	replies := make([]byte, 0, len(s.results.Replies)+3*len(s.results.Ends))
-	for _, b := range s.bundles[:s.firstRead] {
+	for _, b := range s.bundles {
 		start := len(replies)
 		for call := b.first; call < b.end; call++ {
 			replies = wire.AppendItem(replies, s.results.Reply(call))

@@ -40,7 +40,8 @@ func TestAFloodOfLargeReadsIsNotAnsweredInFull(t *testing.T) {
 }
 
 // run takes a step through the stages that call the machine.
-func run(t *testing.T, machine variant.Machine, s *step) {
+// run executes a round, and returns the replies to a bundle of reads that is placed after it.
+func run(t *testing.T, machine variant.Machine, s *step, reads []byte) (replies []byte) {
 	err := s.unpack()
 	if err == nil {
 		err = prepare(machine, []*step{s})
@@ -49,11 +50,12 @@ func run(t *testing.T, machine variant.Machine, s *step) {
 		err = s.execute(machine, 0)
 	}
 	if err == nil {
-		err = answerReads([]*step{s})
+		replies, err = read(s.view, appendCalls(nil, reads, true, s.round.Rules), nil)
 	}
 	if err != nil {
 		t.Fatal(err)
 	}
+	return replies
 }
 
 // A call of later rules is one that this program cannot decode.
@@ -64,21 +66,19 @@ func TestACallThatCannotBeExecutedIsAnsweredInvalid(t *testing.T) {
 	}
 	writes := slices.Concat(pack(meta.LastOp+1), pack(meta.OpStat), pack(meta.OpCreate))
 	reads := slices.Concat(pack(meta.LastOp+1), pack(meta.OpCreate), pack(meta.OpStat))
-	digest := wire.Hash(reads)
 	round, err := proto.Marshal(&wire.Round{
 		Rules:  uint32(meta.NewestRules),
 		Writes: []*wire.Bundle{{Calls: writes}},
-		Reads:  []*wire.Bundle{{Reads: true, Digest: digest[:]}},
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := newStep(1, round, [][]byte{reads})
+	s := newStep(1, round)
 	s.commit(&wire.Delivery{Number: 1})
-	run(t, model.New().NewMachine(0, 0), s)
+	toReads := run(t, model.New().NewMachine(0, 0), s, reads)
 	s.seal(nil)
 	var codes []meta.Code
-	for reply := range wire.Items(slices.Concat(s.bundles[0].replies, s.bundles[1].replies)) {
+	for reply := range wire.Items(slices.Concat(s.bundles[0].replies, toReads)) {
 		codes = append(codes, meta.Code(reply[0]))
 	}
 	if !slices.Equal(codes, slices.Repeat([]meta.Code{meta.Invalid, meta.Invalid, meta.OK}, 2)) {
@@ -87,15 +87,12 @@ func TestACallThatCannotBeExecutedIsAnsweredInvalid(t *testing.T) {
 }
 
 // An older program cannot decode such a call, and this one must answer as that does.
-// This release has one version of the rules, so every call is of later rules than the one before.
 func TestACallOfLaterRulesThanItsRoundsNeverReachesTheVariant(t *testing.T) {
 	for _, op := range []meta.Op{meta.OpCreate, meta.OpStat} {
 		request := meta.Request{Op: op, Path: "f"}
 		packed := wire.AppendItem(nil, request.Append(new(meta.Caller).Append(nil)))
 		for rules, want := range map[meta.Rules]meta.Op{request.Needs(): op, request.Needs() - 1: invalidCall(op.IsRead()).Op} {
-			s := &step{calls: new([]meta.Call)}
-			s.addBundle(&wire.Bundle{Reads: op.IsRead()}, packed, rules)
-			given := (*s.calls)[0].Op
+			given := appendCalls(nil, packed, op.IsRead(), rules)[0].Op
 			if given != want {
 				t.Errorf("under rules %d, %v reaches the variant as %v", rules, op, given)
 			}

@@ -65,7 +65,6 @@ func (l *leader) sendCertificates(executor string, first uint64) {
 
 // deliver sends every seat the committed rounds that it has room for.
 func (l *leader) deliver() {
-	l.reads.settled = l.judge.Settled()
 	for i, seat := range l.state.Seats {
 		if seat.Empty() {
 			continue
@@ -106,13 +105,6 @@ func (l *leader) deliverSome(executor string, f *feed, unvoted, last uint64, pat
 	var out shipment
 	seated := l.state.SeatOf(executor) >= 0 // a replay answers nobody
 	for ; (!seated || l.placed.pick(f, &out, patience, l.ticks)) && f.next <= last && out.bytes < maxDeliveryBytes; f.next++ {
-		held := l.reads.of(f.next)
-		if !seated {
-			held = nil
-		}
-		if held != nil && l.ticks-held.committedAt < patience && l.reads.awaited(held) {
-			break
-		}
 		round, oldest := l.past.round(f.next), l.past.round(min(unvoted, f.next))
 		if round == nil || oldest == nil || round.Number-oldest.Number >= windowRounds ||
 			round.bytesSince(oldest) >= windowBytes || !l.repeats[executor].allow(round, unvoted-1, l.ticks) {
@@ -121,10 +113,9 @@ func (l *leader) deliverSome(executor string, f *feed, unvoted, last uint64, pat
 		delivery := l.signDelivery(round)
 		if f.next > f.previewed {
 			delivery.Round = round.Round
-			delivery.Reads, out.spared = l.reads.pick(held, out.spared)
 		}
 		out.rounds = append(out.rounds, delivery)
-		out.bytes += len(delivery.Round) + sizeOfCalls(delivery.Reads)
+		out.bytes += len(delivery.Round)
 	}
 	if out.rounds != nil || out.placements != nil {
 		l.sendRounds(executor, &wire.Deliveries{Deliveries: out.rounds, Placements: out.placements, Subscription: f.subscription})
@@ -150,8 +141,8 @@ func (l *leader) tellSpared(executor string, bundles []*wire.Bundle) {
 				ids = append(ids, b.Id)
 			}
 		}
-		// One that has not said what it has answered keeps no account, and may not know this message.
-		if ids != nil && l.reads.answeredBelow[gateway] != 0 {
+		// One that has not said what it has answered on its present link keeps no account.
+		if ids != nil && l.answeredBelow[gateway] != 0 {
 			l.env.Send(gateway, &wire.Message{Body: &wire.Message_Spared{Spared: &wire.Spared{Executor: executor, Bundles: ids}}})
 		}
 	}

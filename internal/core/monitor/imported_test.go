@@ -4,8 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/numbering"
 	"ledgerline/internal/core/wire"
@@ -62,21 +60,5 @@ func TestACellThatHasLeaptStaysBelowTheLine(t *testing.T) {
 	}
 	if c.view.Counters.Writes != perBundle*bundles {
 		t.Errorf("%d writes were ordered, with the refusals %v", c.view.Counters.Writes, c.refusals)
-	}
-}
-
-func TestACellThatAnOlderReleaseImportedAsksForItsMigrationAndExecutorsHearOfTheEnd(t *testing.T) {
-	c := newImportedCell(t, 0)
-	c.layout.MayNeedMigration = true
-	c.startMonitors()
-	if !c.view.Migrating || c.view.Rules != 6 {
-		t.Fatalf("it begins as %v", c.view)
-	}
-	c.tellLeader(&wire.Message{Body: &wire.Message_Command{Command: &wire.Command{Kind: wire.Command_SWITCH_RULES, Rules: 6, Migrated: true}}})
-	c.run(node.Second)
-	kept := new(wire.State)
-	err := proto.Unmarshal(c.seat(0).kept.State, kept)
-	if err != nil || c.view.Migrating || kept.Migrating {
-		t.Errorf("after the migration, the cell migrates: %v; a recovered one would: %v (%v)", c.view.Migrating, kept.Migrating, err)
 	}
 }

@@ -414,9 +414,6 @@ func (j *joiner) obstacle() string {
 		// With enough witnesses it only waits for their second answers, and no log is empty.
 		return self + " has an empty log, and so has another monitor: run `ledgerline recover`, " +
 			"or `ledgerline admit --accept-loss` if the log that is left is known to be current"
-	case hindrance == rejoin.Demoted:
-		return fmt.Sprintf("%s waits for %s, which a demoted monitor cannot stand in for: "+
-			"if that machine is lost, replace it and run `ledgerline recover`", self, missing)
 	case missing == "" || !j.waits():
 		return self + " has no leader"
 	case hindrance == rejoin.Loss:

@@ -44,7 +44,7 @@ func (c *leadChecks) tick() { c.wanted = c.wanted || c.passed < c.sent }
 // checkLead sends a check, if one is wanted. While answers come in time, it asks no more followers than it needs.
 func (l *leader) checkLead() {
 	c := &l.checks
-	if !c.wanted || !l.placesReads() {
+	if !c.wanted {
 		return
 	}
 	asked := c.quickest

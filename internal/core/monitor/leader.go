@@ -52,8 +52,6 @@ type leader struct {
 	electedOnAWord bool
 	// rules are those of the next round. They are never older than the state's.
 	rules meta.Rules
-	// migrated says that an administrator has reported the end of the migration.
-	migrated bool
 	// cells is how many a gateway must tell of, as of the next round. It is 0 until a warden has been heard.
 	cells uint32
 	// offer is the layout for the next round, or nil. The last was in round offeredIn.
@@ -107,8 +105,9 @@ type leader struct {
 	relayed map[string]*relayAllowance
 	placed  placements
 	checks  leadChecks
-	reads   reads
-	heardAt map[string]node.Ticks
+	// answeredBelow is each gateway's word on its bundles, or 0 if it has given none on its present link.
+	answeredBelow map[string]uint64
+	heardAt       map[string]node.Ticks
 }
 
 // decisions are the timers that one round decides.
@@ -123,15 +122,15 @@ func newLeader(m *Monitor) *leader {
 		clock: clock.New(len(m.cell.Monitors), node.Draw(m.env), clock.Stamps{
 			LeaseMillis: m.state.LeaseTime, UnprovenMillis: m.state.UnprovenMs, WallTime: m.state.WallTime,
 		}),
-		dating:      newDating(),
-		unresolved:  map[string][]*wire.Unresolved{},
-		timers:      timers.New(),
-		obligations: obligation.New(m.cell, m.state),
-		placed:      placements{unanswered: map[string][]*placement{}},
-		checks:      newLeadChecks(m.env),
-		relayed:     map[string]*relayAllowance{},
-		reads:       reads{answeredBelow: map[string]uint64{}},
-		feeds:       map[string]*feed{}, repeats: map[string]*repeats{}, heardAt: map[string]node.Ticks{},
+		dating:        newDating(),
+		unresolved:    map[string][]*wire.Unresolved{},
+		timers:        timers.New(),
+		obligations:   obligation.New(m.cell, m.state),
+		placed:        placements{unanswered: map[string][]*placement{}},
+		checks:        newLeadChecks(m.env),
+		relayed:       map[string]*relayAllowance{},
+		answeredBelow: map[string]uint64{},
+		feeds:         map[string]*feed{}, repeats: map[string]*repeats{}, heardAt: map[string]node.Ticks{},
 	}
 	for _, executor := range m.cell.Executors {
 		l.repeats[executor.ID] = new(repeats)
@@ -141,9 +140,6 @@ func newLeader(m *Monitor) *leader {
 	l.control = control.New(m.cell, m.state, m.census, func() uint64 { return node.Draw(m.env) })
 	l.judge = l.control.Judge
 	l.rules = firstRules(m.state)
-	if m.state.Round == 0 && m.cell.MayNeedMigration {
-		l.rules = meta.Rules6
-	}
 	l.drawing.since = m.env.Now()
 	l.electedOnAWord = m.words.any()
 	l.cells = m.state.Cells
@@ -232,7 +228,7 @@ func (l *leader) answerOrders(committed int) {
 func (l *leader) link(peer *node.Peer, up bool) {
 	l.obligations.Link(peer.ID)
 	l.repeatedLayout = l.repeatedLayout && peer.Kind != node.Monitor
-	delete(l.reads.answeredBelow, peer.ID)
+	delete(l.answeredBelow, peer.ID)
 	l.placed.answer(peer.ID, math.MaxUint64) // a gateway sends its reads again on a new link
 	if peer.Kind == node.Executor {
 		delete(l.feeds, peer.ID)
@@ -255,7 +251,6 @@ func (l *leader) tick() {
 	l.roundDue = l.roundDue || l.ticks-l.proposedAt >= l.idleGap()
 	l.tickTimers()
 	l.obligations.Tick()
-	l.reads.tick(l.ticks)
 	l.placed.tick(l.ticks, l.judge.Settled())
 	l.checks.tick()
 	l.countCells()
@@ -298,14 +293,12 @@ func (l *leader) stalled() bool {
 
 // committed follows the state past one of this leader's rounds.
 func (l *leader) committed(round *wire.Round, delivery *wire.Delivery) {
-	l.past.readBytes += uint64(l.reads.add(delivery, round.Reads, l.inFlight[0].reads, l.ticks))
 	l.committedAt = l.ticks
 	l.commitTook = l.ticks - l.inFlight[0].at
 	l.inFlight = slices.Delete(l.inFlight, 0, 1)
 	if len(round.Decisions) > 0 {
 		l.decided = append(l.decided, decisions{delivery.Number, round.Decisions})
 	}
-	l.gate.Release(round.Reads)
 	l.gate.Release(round.Writes)
 	l.control.Committed(round)
 	l.confirmPause(delivery)

@@ -109,7 +109,7 @@ func (l *leader) leap() {
 	}
 	l.env.Log().Info("leaping past the numbers of any rounds that were lost", "to", time.UnixMilli(round.LeapAt))
 	l.placed.leap = l.nextRound()
-	err := l.submit(round, nil)
+	err := l.submit(round)
 	if err != nil {
 		l.env.Fail(err)
 	}

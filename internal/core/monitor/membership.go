@@ -14,33 +14,27 @@ import (
 	"ledgerline/internal/core/wire"
 )
 
-// changeTypes has the type of each step's entry. Raft only carries these entries: see cancelChanges.
-var changeTypes = []raftpb.ConfChangeType{
-	wire.Membership_PROMOTION: raftpb.ConfChangeAddNode,
-	wire.Membership_DEMOTION:  raftpb.ConfChangeAddLearnerNode,
-	wire.Membership_MARKER:    raftpb.ConfChangeUpdateNode,
-}
+// changeTypes has the type of the entries that change the membership, and then those by which release 0.4.0 demoted
+// a monitor. A stale log may hold such, but every later leader has undone them. Raft only carries these entries: see cancelChanges.
+var changeTypes = []raftpb.ConfChangeType{raftpb.ConfChangeAddNode, raftpb.ConfChangeAddLearnerNode, raftpb.ConfChangeUpdateNode}
 
 func changeIn(entry *raftpb.Entry) (rejoin.Change, error) {
 	change := new(raftpb.ConfChange)
 	if err := proto.Unmarshal(entry.Data, change); err != nil {
 		return rejoin.Change{}, err
 	}
-	step := slices.Index(changeTypes, change.GetType())
-	if step < 0 {
+	if !slices.Contains(changeTypes, change.GetType()) {
 		return rejoin.Change{}, fmt.Errorf("%w: a change of membership of type %v", node.ErrForeign, change.GetType())
 	}
 	rest := new(wire.Membership)
 	err := proto.Unmarshal(change.Context, rest)
-	rest.Step = wire.Membership_Step(step)
-	rest.Monitor = uint32(change.GetNodeId())
 	return decodeChange(rest), err
 }
 
 // entryFor is the inverse of changeIn.
 func entryFor(change rejoin.Change) (*raftpb.ConfChange, error) {
-	rest, err := proto.Marshal(encodeChange(rejoin.Change{Succeeded: change.Succeeded, Generations: change.Generations}))
-	return &raftpb.ConfChange{Type: changeTypes[change.Step].Enum(), NodeId: new(uint64(change.Monitor)), Context: rest}, err
+	rest, err := proto.Marshal(encodeChange(change))
+	return &raftpb.ConfChange{Type: changeTypes[0].Enum(), NodeId: new(uint64(rejoin.Nobody)), Context: rest}, err
 }
 
 func generationOf(monitor *node.Peer) rejoin.Generation {
@@ -48,7 +42,7 @@ func generationOf(monitor *node.Peer) rejoin.Generation {
 }
 
 func encodeChange(change rejoin.Change) *wire.Membership {
-	encoded := &wire.Membership{Step: wire.Membership_Step(change.Step), Monitor: uint32(change.Monitor), Succeeded: uint32(change.Succeeded)}
+	encoded := &wire.Membership{Succeeded: uint32(change.Succeeded)}
 	for _, generation := range change.Generations {
 		encoded.Generations = append(encoded.Generations, uint32(generation))
 	}
@@ -56,10 +50,7 @@ func encodeChange(change rejoin.Change) *wire.Membership {
 }
 
 func decodeChange(change *wire.Membership) rejoin.Change {
-	decoded := rejoin.Change{Monitor: rejoin.ID(change.GetMonitor()), Succeeded: rejoin.ID(change.GetSucceeded())}
-	if change.GetStep() != wire.Membership_PROMOTION {
-		decoded.Step = rejoin.Demotion
-	}
+	decoded := rejoin.Change{Succeeded: rejoin.ID(change.GetSucceeded())}
 	for id := range min(len(change.GetGenerations()), len(decoded.Generations)) {
 		decoded.Generations[id] = rejoin.Generation(change.Generations[id])
 	}
@@ -142,7 +133,7 @@ func encodePosition(p rejoin.Position) *wire.Position {
 
 func (r *replica) roster() rejoin.Roster { return r.tail.roster(r.m.applied.Index) }
 
-// counts reports whether a peer is neither demoted, nor another copy than the log names.
+// counts reports whether a peer is the copy that the log names.
 func (r *replica) counts(peer rejoin.ID) bool { return r.m.joiner.gate.Counts(peer, r.roster()) }
 
 // meet reports whether a copy of a peer is the latest that is known. Nothing from another is heeded.
@@ -225,8 +216,7 @@ func (r *replica) expectSuccessors() {
 	}
 }
 
-// changeMembership has a leader put a follower that has moved in the place of its
-// old copy, and promote one that the last release left demoted, even if it is still away.
+// changeMembership has a leader put a follower that has moved in the place of its old copy.
 func (r *replica) changeMembership() {
 	if r.m.leader == nil {
 		return
@@ -250,10 +240,6 @@ func (r *replica) changeMembership() {
 	if err != nil {
 		return // the lead is being handed over
 	}
-	if change.Succeeded != rejoin.Nobody {
-		r.m.env.Log().Info("recording a move", "monitor", r.m.nameOf(change.Succeeded), "generation", change.Generations[change.Succeeded])
-	} else {
-		r.m.env.Log().Info("promoting a monitor that the last release demoted", "monitor", r.m.nameOf(change.Monitor))
-	}
+	r.m.env.Log().Info("recording a move", "monitor", r.m.nameOf(change.Succeeded), "generation", change.Generations[change.Succeeded])
 	r.run()
 }

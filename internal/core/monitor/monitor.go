@@ -38,11 +38,11 @@ type Monitor struct {
 	// layout is the one that cell was last brought up to, or nil.
 	layout *wire.CellLayout
 
-	state *state.State
-	past  past
-	// unmarked is set while the log's snapshot has leapOwedMark.
-	unmarked *cut
-	applied  *wire.Position
+	state   *state.State
+	past    past
+	applied *wire.Position
+	// isForward is set once the log has rounds, and has passed checkBroughtForward.
+	isForward bool
 
 	replica  *replica
 	fitness  *fitness.Table
@@ -73,6 +73,9 @@ func New(env node.Env, cell *node.Cell, note Note) (node.Actor, error) {
 	if err == nil {
 		err = m.replay(storage)
 	}
+	if err == nil && !cell.BroughtForward {
+		err = m.checkBroughtForward()
+	}
 	if errors.Is(err, node.ErrForeign) {
 		return nil, err
 	}
@@ -102,16 +105,13 @@ func (m *Monitor) replay(storage *raft.MemoryStorage) error {
 	}
 	hard, _, _ := storage.InitialState()
 	if hard.GetCommit() == m.applied.Index {
-		return node.CheckLatest(m.state.Round, wire.RulesOf(m.state))
+		return nil
 	}
 	entries, err := storage.Entries(m.applied.Index+1, hard.GetCommit()+1, 1<<63)
-	if err == nil {
-		err = m.apply(entries)
-	}
 	if err != nil {
 		return err
 	}
-	return node.CheckLatest(m.state.Round, wire.RulesOf(m.state))
+	return m.apply(entries)
 }
 
 func (m *Monitor) install(snapshot *raftpb.Snapshot) error {
@@ -119,9 +119,6 @@ func (m *Monitor) install(snapshot *raftpb.Snapshot) error {
 	m.applied = &wire.Position{Term: snapshot.GetMetadata().GetTerm(), Index: snapshot.GetMetadata().GetIndex()}
 	m.past = past{}
 	if err := proto.Unmarshal(snapshot.Data, m.state.State); err != nil {
-		return err
-	}
-	if err := m.unmarkRules(); err != nil {
 		return err
 	}
 	return node.CheckRecords(wire.RulesOf(m.state))
@@ -340,7 +337,6 @@ func (m *Monitor) Flush() {
 		m.leader.flush()
 		m.replica.run()
 	}
-	m.saveUnmarked()
 	if cut, ok := m.past.trim(m.state.Trimmed); ok {
 		m.replica.compact(cut.index, cut.state)
 	}
@@ -349,6 +345,11 @@ func (m *Monitor) Flush() {
 // followRaft starts and ends this monitor's time as the leader.
 func (m *Monitor) followRaft() {
 	if m.leader == nil && m.replica.leads() && m.applied.Term == m.replica.term() {
+		err := m.checkFitToLead()
+		if err != nil {
+			m.env.Fail(err)
+			return
+		}
 		m.env.Log().Info("leading", "term", m.applied.Term, "round", m.state.Round)
 		m.leader = newLeader(m)
 		m.leader.hurryClocks()

@@ -47,7 +47,7 @@ func (l *leader) relay(from *node.Peer, replies *wire.Replies) {
 
 // takeReceipt notes what a gateway has answered and what it lacks, and asks for the latter again.
 func (l *leader) takeReceipt(gateway string, submission *wire.Submission) {
-	l.reads.answeredBelow[gateway] = submission.AnsweredBelow
+	l.answeredBelow[gateway] = submission.AnsweredBelow
 	l.placed.answer(gateway, submission.AnsweredBelow)
 	if submission.Receipt == nil {
 		return

@@ -149,23 +149,6 @@ func (l *leader) readsOwed() (second, slowest uint64) {
 	return p.owed, p.owed + p.costFrom(p.firstAfter(trailing)) - p.costFrom(p.firstAfter(l.judge.Settled()))
 }
 
-// isPlaced reports whether a bundle stays out of the log. Reads go into it only for the upgrade from 95de1ea.
-func (l *leader) isPlaced(bundle *wire.Bundle) bool {
-	return bundle.Reads && len(bundle.Digest) > 0 && l.placesReads()
-}
-
-// placesReads reports whether every node is known to have the messages for that.
-func (l *leader) placesReads() bool { return wire.RulesOf(l.state) >= meta.Rules6 }
-
-// nextToOrder returns the bundle for a round to take next, or nil.
-func (l *leader) nextToOrder() *wire.Bundle {
-	seats := l.backlogs()
-	if read := l.gate.NextRead(seats); read != nil && !l.isPlaced(read) {
-		return l.gate.Next(seats)
-	}
-	return l.gate.NextWrite(seats)
-}
-
 // placeBeforeCommit ends the gap for the reads that are waiting as a round is committed. No seat has been told of that
 // commit, so none of its writes has been acknowledged. Placed after it, they would wait for the seats to execute it.
 func (l *leader) placeBeforeCommit() {
@@ -181,7 +164,7 @@ func (l *leader) placeReads() {
 	var checked bool
 	for first := true; ; first = false {
 		bundle := l.gate.NextRead(l.backlogs())
-		if bundle == nil || !l.isPlaced(bundle) || l.lacksMajority() {
+		if bundle == nil || l.lacksMajority() {
 			break
 		}
 		if !l.seatsHaveView() {

@@ -112,8 +112,6 @@ func TestAFollowerThatIsToldToStandIsElectedAlthoughALeaderIsHeard(t *testing.T)
 func TestChangesOfMembershipAreCarriedAndChangeNoVoter(t *testing.T) {
 	b := newBareRaft(t)
 	for _, change := range []rejoin.Change{
-		{Step: rejoin.Demotion, Monitor: 3},
-		{Step: rejoin.Promotion, Monitor: 3},
 		{Succeeded: 2, Generations: rejoin.Generations{2: 1}},
 	} {
 		entry, err := entryFor(change)

@@ -13,35 +13,10 @@ import (
 	"ledgerline/internal/core/monitor/state"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
-	"ledgerline/meta"
 )
 
 // indexesPerMilli is far more entries than a log can gain in a millisecond.
 const indexesPerMilli = 1000
-
-// leapOwedMark is added to the rules in the snapshot with which a recovered log begins, if the last
-// release has those. It would lead that log without a leap, and refuses only rules that it lacks.
-const leapOwedMark = 1000
-
-// unmarkRules follows the installing of a snapshot, and prepares the one that replaces it after the leap.
-func (m *Monitor) unmarkRules() error {
-	m.unmarked = nil
-	if m.state.Rules < leapOwedMark {
-		return nil
-	}
-	m.state.Rules -= leapOwedMark
-	encoded, err := proto.Marshal(m.state.State)
-	m.unmarked = &cut{index: m.applied.Index + 1, state: encoded}
-	return err
-}
-
-// saveUnmarked lets the last release open the log again, once the leap is committed.
-func (m *Monitor) saveUnmarked() {
-	if m.unmarked != nil && m.state.Round > m.state.RecoveredThrough {
-		m.replica.compact(m.unmarked.index, m.unmarked.state)
-		m.unmarked = nil
-	}
-}
 
 // WriteRecovered begins a log in an empty folder: a state that state.Recovered
 // made, and the encoded rounds that follow it, all committed.
@@ -61,9 +36,6 @@ func WriteRecovered(fs disk.FS, cell *node.Cell, first *wire.State, rounds [][]b
 	}
 	first = proto.CloneOf(first)
 	first.Membership = encodeChange(roster)
-	if wire.RulesOf(first) <= meta.Rules5 {
-		first.Rules += leapOwedMark
-	}
 	encoded, err := proto.Marshal(first)
 	if err != nil {
 		return err
@@ -74,7 +46,7 @@ func WriteRecovered(fs disk.FS, cell *node.Cell, first *wire.State, rounds [][]b
 		Metadata: &raftpb.SnapshotMetadata{Index: new(index), Term: new(term), ConfState: voters(len(cell.Monitors))},
 	}
 	contents := &raftpb.Message{Snapshot: snapshot, Term: new(term)}
-	// A snapshot gives way only to a later one, so an empty entry leaves a place for saveUnmarked's.
+	// An empty entry comes first, as in 0.6.0: machines of both releases must install the same log.
 	for _, round := range slices.Concat([][]byte{nil}, rounds) {
 		index++
 		contents.Entries = append(contents.Entries, &raftpb.Entry{Term: new(term), Index: new(index), Data: round})
@@ -100,6 +72,8 @@ type Log struct {
 	// Last is the end of the log, and Term the highest that the monitor has known.
 	Last rejoin.Position
 	Term uint64
+	// Outdated says why this release could not go on from this log, or is nil.
+	Outdated error
 }
 
 // ReadLog reads a monitor's folder, and changes nothing.
@@ -118,7 +92,7 @@ func ReadLog(fs disk.FS, cell *node.Cell) (*Log, error) {
 		return nil, err
 	}
 	hard, _, _ := storage.InitialState()
-	log := &Log{State: m.state, Last: lastIn(storage), Term: hard.GetTerm()}
+	log := &Log{State: m.state, Last: lastIn(storage), Term: hard.GetTerm(), Outdated: m.checkBroughtForward()}
 	for _, round := range m.past.rounds {
 		log.Committed = append(log.Committed, round.Delivery)
 	}

@@ -7,15 +7,10 @@ import (
 
 	"ledgerline/internal/core/incarnation"
 	"ledgerline/internal/core/monitor"
-	"ledgerline/internal/core/monitor/raftlog"
 	"ledgerline/internal/core/monitor/state"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/lab/nodetest"
-	"ledgerline/meta"
-
-	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 )
 
 const recoveredAt = 1 << 40
@@ -147,50 +142,6 @@ func TestAnOperatorAdmitsMonitorsToALogFromAfterARecovery(t *testing.T) {
 	c.run(3 * node.Second)
 	if c.view == nil {
 		t.Error("no monitor leads")
-	}
-}
-
-// The last release would lead this log without a leap. It refuses a snapshot whose rules it lacks.
-func TestTheLastReleaseCanOpenARecoveredLogOnlyAfterItsLeap(t *testing.T) {
-	// A cell without a certified checkpoint is recovered from the first state, whose rules are older than any round's.
-	for _, rules := range []meta.Rules{wire.RulesOf(state.Genesis()), meta.Rules5} {
-		expectRefusedUntilTheLeap(t, rules)
-	}
-}
-
-func expectRefusedUntilTheLeap(t *testing.T, rules meta.Rules) {
-	c := newCell(t)
-	first := state.First(c.layout).State
-	first.Rules = uint32(rules)
-	first.RecoveredAt = recoveredAt
-	for _, m := range c.monitors {
-		m.env = nodetest.New(t, m.env.Self())
-		err := monitor.WriteRecovered(m.env.Disk(), c.layout, first, nil)
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-	rulesOnDisk := func() meta.Rules {
-		storage, err := raftlog.Read(c.monitor("m2").env.Disk(), new(raftpb.Snapshot))
-		if err != nil {
-			t.Fatal(err)
-		}
-		snapshot, _ := storage.Snapshot()
-		saved := new(wire.State)
-		err = proto.Unmarshal(snapshot.Data, saved)
-		if err != nil {
-			t.Fatal(err)
-		}
-		return wire.RulesOf(saved)
-	}
-	if rulesOnDisk() <= meta.Rules5 {
-		t.Fatal("the last release would open the log before its leap")
-	}
-	c.openMonitors()
-	c.run(3 * node.Second)
-	c.expectOneLeap(1)
-	if rulesOnDisk() != rules {
-		t.Errorf("after the leap the snapshot says rules %d", rulesOnDisk())
 	}
 }
 

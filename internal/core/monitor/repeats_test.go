@@ -88,8 +88,9 @@ func TestReadsCountAgainstASeatsWindow(t *testing.T) {
 	l := newLongLog(t, d, 1)
 	l.leader = l
 	for range rounds {
-		data, err := proto.Marshal(&wire.Round{Rules: uint32(meta.OldestRules), Reads: []*wire.Bundle{{Reads: true}}})
-		l.inFlight = append(l.inFlight, proposal{reads: [][]byte{make([]byte, readBytes)}})
+		data, err := proto.Marshal(&wire.Round{Rules: uint32(meta.OldestRules)})
+		l.inFlight = append(l.inFlight, proposal{})
+		l.past.readBytes += readBytes // as placeReads does
 		if err := errors.Join(err, l.apply([]*raftpb.Entry{{Index: new(l.applied.Index + 1), Data: data}})); err != nil {
 			t.Fatal(err)
 		}

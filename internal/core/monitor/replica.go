@@ -516,7 +516,7 @@ func (r *replica) save() {
 	})
 }
 
-// write runs on the log's worker. Before rules 7 the cell may still go back to a release that reads no masked log.
+// write runs on the log's worker. It masks no log that an older release may yet have to bring forward.
 func (r *replica) write(batch []*raftpb.Message, rules meta.Rules) error {
 	if len(batch) == 0 {
 		return nil

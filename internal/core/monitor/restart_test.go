@@ -193,33 +193,6 @@ func TestAMonitorHelpsToElectNoLogThatLacksWhatItMayHaveForgotten(t *testing.T) 
 	}
 }
 
-// changeOf is an entry by which the last release changes the standing of m3.
-func (n *newcomer) changeOf(kind raftpb.ConfChangeType) *raftpb.Entry {
-	return &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Data: n.encode(&raftpb.ConfChange{Type: kind.Enum(), NodeId: new(uint64(3))})}
-}
-
-func TestALeaderPromotesAMonitorThatTheLastReleaseDemoted(t *testing.T) {
-	n := newNewcomer(t, 3)
-	n.replicate(2, n.changeOf(raftpb.ConfChangeAddLearnerNode))
-	n.replicate(3, n.changeOf(raftpb.ConfChangeUpdateNode))
-	n.preVoter = "m1"
-	n.voter = "m1"
-	n.run(5 * node.Second)
-	changes := map[uint64]*raftpb.ConfChange{}
-	for _, m := range n.said {
-		for _, entry := range m.Entries {
-			if entry.GetType() == raftpb.EntryConfChange {
-				changes[entry.GetIndex()] = new(raftpb.ConfChange)
-				n.check(proto.Unmarshal(entry.Data, changes[entry.GetIndex()]))
-			}
-		}
-	}
-	const afterItsElection = 5
-	if promotion := changes[afterItsElection]; len(changes) != 1 || promotion.GetType() != raftpb.ConfChangeAddNode || promotion.GetNodeId() != 3 {
-		t.Errorf("while m3 stayed away, it proposed %v", changes)
-	}
-}
-
 // Raft would panic at the first message, and acknowledge the others.
 func TestAMonitorKeepsALogThatContradictsTheLeaders(t *testing.T) {
 	later := new(uint64(peersTerm + 1))
@@ -262,22 +235,24 @@ func TestAPanicInRaftIsNotTakenForAContradiction(t *testing.T) {
 	n.tell("m1", raftpb.MsgProp, new(raftpb.Message)) // Raft asserts that a proposal has entries
 }
 
-func TestADemotedMonitorsVotesElectNobody(t *testing.T) {
+func TestTheVotesOfACopyThatHasBeenSucceededElectNobody(t *testing.T) {
 	for _, test := range []struct {
-		demoted         bool
+		succeeded       bool
 		preVoter, voter string
 		elected         bool
 	}{
-		{demoted: true, preVoter: "m3", voter: "m3"},
-		{demoted: true, preVoter: "m3", voter: "m1"},
-		{demoted: true, preVoter: "m1", voter: "m3"},
-		{demoted: true, preVoter: "m1", voter: "m1", elected: true},
+		{succeeded: true, preVoter: "m3", voter: "m3"},
+		{succeeded: true, preVoter: "m3", voter: "m1"},
+		{succeeded: true, preVoter: "m1", voter: "m3"},
+		{succeeded: true, preVoter: "m1", voter: "m1", elected: true},
 		{preVoter: "m3", voter: "m3", elected: true},
 	} {
 		n := newNewcomer(t, 2)
 		entry := new(raftpb.Entry)
-		if test.demoted {
-			entry = n.changeOf(raftpb.ConfChangeAddLearnerNode)
+		if test.succeeded {
+			succession := n.encode(&wire.Membership{Succeeded: 3, Generations: []uint32{3: 1}})
+			change := &raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), Context: succession}
+			entry = &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Data: n.encode(change)}
 		}
 		n.replicate(2, entry)
 		n.preVoter = test.preVoter

@@ -27,8 +27,6 @@ const (
 // proposal is a round that awaits its commit.
 type proposal struct {
 	at node.Ticks
-	// reads are the calls of the round's read bundles, which the log does not hold.
-	reads [][]byte
 }
 
 // flush closes rounds while there is work and room, and feeds the seats.
@@ -51,7 +49,7 @@ func (l *leader) flush() {
 	l.resolve()
 	for l.hasRoom() && l.clock.Ready() && !l.spacesRound() && !l.awaitsLine() && !l.replica.handingOver() {
 		round := &wire.Round{LeaseTime: l.clock.LeaseTime(), Control: l.control.Decide(), Purge: l.purgeAgreed()}
-		if round.Control == nil && !round.Purge && l.nextToOrder() == nil && !l.timers.Due(l.clock.Decidable()) && !l.roundDue {
+		if round.Control == nil && !round.Purge && l.gate.NextWrite(l.backlogs()) == nil && !l.timers.Due(l.clock.Decidable()) && !l.roundDue {
 			return
 		}
 		l.roundDue = false
@@ -93,8 +91,6 @@ func (l *leader) stamp(round *wire.Round) {
 	round.WallTime, round.Seed = l.clock.Stamp(), l.seed()
 	round.UnprovenMs = uint32(round.LeaseTime - l.clock.Decidable())
 	round.Rules = uint32(l.rules)
-	round.Migrated = l.migrated && l.state.Migrating
-	round.Unmigrated = l.nextRound() == 1 && l.cell.MayNeedMigration
 	round.Cells = l.cells
 }
 
@@ -107,55 +103,45 @@ func (l *leader) propose(round *wire.Round) error {
 	}
 	round.Layout = l.takeOffer()
 	round.PlacedReads = l.placed.countCalls()
-	return l.submit(round, l.fill(round))
+	l.fill(round)
+	return l.submit(round)
 }
 
 // submit hands a round to Raft, and shows it to the seats.
-func (l *leader) submit(round *wire.Round, reads [][]byte) error {
+func (l *leader) submit(round *wire.Round) error {
 	number := l.nextRound()
 	l.signCertificate(round.Control.GetCertify())
-	proposed := proposal{at: l.ticks, reads: reads}
 	l.pauseAfter(number, round)
 	l.drawing.count(round, l.env.Now())
 	data, err := proto.Marshal(round)
 	if err != nil {
 		return err
 	}
-	l.inFlight, l.proposedAt, l.closedAt = append(l.inFlight, proposed), l.ticks, l.env.Now()
-	l.preview(&wire.Preview{Number: number, Round: data, Reads: proposed.reads})
+	l.inFlight, l.proposedAt, l.closedAt = append(l.inFlight, proposal{at: l.ticks}), l.ticks, l.env.Now()
+	l.preview(&wire.Preview{Number: number, Round: data})
 	return l.replica.raft.Propose(data)
 }
 
-// fill moves waiting bundles into a round, and returns the calls of the reads.
-func (l *leader) fill(round *wire.Round) (reads [][]byte) {
+// fill moves waiting bundles of writes into a round.
+func (l *leader) fill(round *wire.Round) {
 	var size int
 	var weight meta.Weight
 	for weight < meta.RoundWeight && size < maxRoundBytes {
-		bundle := l.nextToOrder()
+		bundle := l.gate.NextWrite(l.backlogs())
 		if bundle == nil {
 			break
 		}
 		// Two bundles of one name in a round would make honest seats sign two answers to one question.
 		repeats := func(b *wire.Bundle) bool { return b.Id == bundle.Id && b.Gateway == bundle.Gateway }
-		if slices.ContainsFunc(round.Writes, repeats) || slices.ContainsFunc(round.Reads, repeats) {
+		if slices.ContainsFunc(round.Writes, repeats) {
 			break
 		}
 		l.gate.Order(bundle)
 		weight += meta.Weight(bundle.Cost)
 		size += len(bundle.Calls)
-		if !bundle.Reads {
-			round.Writes = append(round.Writes, bundle)
-			continue
-		}
-		digest := wire.Hash(bundle.Calls)
-		reads = append(reads, bundle.Calls)
-		round.Reads = append(round.Reads, &wire.Bundle{
-			Gateway: bundle.Gateway, Id: bundle.Id, Digest: digest[:], Reads: true,
-			Relay: bundle.Relay, Cost: bundle.Cost, Count: bundle.Count,
-		})
+		round.Writes = append(round.Writes, bundle)
 	}
 	l.lastFull = weight >= meta.RoundWeight || size >= maxRoundBytes
-	return reads
 }
 
 // seed hashes the seats' entropy with the leader's own, which no executor can

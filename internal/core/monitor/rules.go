@@ -28,8 +28,6 @@ func (l *leader) obey(order unanswered) error {
 	switch {
 	case l.refusing() && !datesLeap:
 		return errors.New("the monitors' log is in doubt, so it can record no order; see `ledgerline status`")
-	case command.Kind == wire.Command_SWITCH_RULES && command.Migrated:
-		return l.endMigration(meta.Rules(command.Rules))
 	case command.Kind == wire.Command_SWITCH_RULES:
 		return l.switchRules(meta.Rules(command.Rules))
 	case command.Kind == wire.Command_ACCEPT_CLOCKS:
@@ -71,16 +69,6 @@ func (l *leader) switchRules(rules meta.Rules) error {
 	return nil
 }
 
-// endMigration takes an administrator's word, since only a copy of the whole state shows what is left to mend.
-func (l *leader) endMigration(rules meta.Rules) error {
-	if rules > wire.RulesOf(l.state) {
-		return fmt.Errorf("the cell has not switched to rules %d", rules)
-	}
-	l.migrated = true
-	l.roundDue = true
-	return nil
-}
-
 func (l *leader) nodeIDs() []string {
 	ids := slices.Concat(l.cell.Monitors, l.cell.Gateways)
 	for _, executor := range l.cell.Executors {
@@ -98,13 +86,9 @@ func (l *leader) describeRules(view *wire.View) {
 			view.Alarms = append(view.Alarms, member.Id+" needs another release installed, and keeps its data: "+reason)
 		}
 	}
-	if l.state.Migrating {
-		view.Alarms = append(view.Alarms, "older locks and quotas are not yet migrated to rules 6; unless `ledgerline switch-rules 6` is still running, run it again")
-	}
 	if l.state.Round > 0 {
 		view.Rules = l.state.Rules
-		attested = min(attested, wire.RulesOf(l.state)+1) // no switch skips a version, nor its migration
+		attested = min(attested, wire.RulesOf(l.state)+1) // no switch skips a version
 	}
-	view.Migrating = l.state.Migrating
 	view.AttestedRules = uint32(attested)
 }

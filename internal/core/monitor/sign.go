@@ -38,12 +38,11 @@ func changesStateCopy(c *wire.Control) bool {
 // settings are what a recovery takes from a copy of the state, and a round changes without a control entry.
 type settings struct {
 	rules, cells uint32
-	migrating    bool
 	leaptAt      int64
 }
 
 func (l *leader) settings() settings {
-	return settings{l.state.Rules, l.state.Cells, l.state.Migrating, l.state.LeaptAt}
+	return settings{l.state.Rules, l.state.Cells, l.state.LeaptAt}
 }
 
 func (l *leader) sendStateCopy(to ...node.Member) {

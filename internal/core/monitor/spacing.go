@@ -45,8 +45,7 @@ func (l *leader) spacesRound() bool {
 	if len(l.inFlight) >= busyRounds {
 		cost = roundSpacing.busyCost
 	}
-	waiting := l.gate.HoldsWrites() || l.gate.HoldsReads() && !l.placesReads()
-	return l.holdBack(roundSpacing.left(l.env.Now()-l.closedAt, cost), waiting)
+	return l.holdBack(roundSpacing.left(l.env.Now()-l.closedAt, cost), l.gate.HoldsWrites())
 }
 
 // spacesReads reports whether the next batch of reads must wait.

@@ -9,16 +9,30 @@ import (
 // ExportAndImport is what an operator is told of a cell whose rules are older than meta.Rules4.
 const ExportAndImport = "cannot be upgraded in place: run `ledgerline export` with the release that it ran, and `ledgerline import` with this one, into a new folder"
 
+// These refuse a cell that release 0.6.0 has yet to bring forward, and name the step.
+var (
+	ErrMigrating = fmt.Errorf("%w: the cell's migration to rules 6 has not ended: run it with release 0.6.0, "+
+		"run that release's `ledgerline switch-rules 7` again, and upgrade once `ledgerline status` says healthy", ErrForeign)
+	ErrJustSwitched = fmt.Errorf("%w: the cell could still replay rounds from before its switch to rules 7: "+
+		"run it with release 0.6.0 until `ledgerline status` has said healthy for a minute, and then upgrade", ErrForeign)
+	ErrOlderImport = fmt.Errorf("%w: an older release imported the cell, and it has never run: "+
+		"run `ledgerline import` with this one, into a new folder", ErrForeign)
+)
+
 // CheckRules returns an ErrForeign unless this program can execute a round of the given rules.
 func CheckRules(rules meta.Rules) error {
-	if rules == meta.Rules4 {
-		return fmt.Errorf("%w: the cell follows rules 4, which this release no longer has: start it with the release that it ran, and run `ledgerline switch-rules 5` first", ErrForeign)
+	if rules < meta.Rules4 || rules >= meta.OldestRules {
+		return CheckRecords(rules)
 	}
-	return CheckRecords(rules)
+	steps := "run it with release 0.6.0, and run that release's `ledgerline switch-rules 7` first"
+	if rules == meta.Rules4 {
+		steps = "run it with release 0.4.0, and run `ledgerline switch-rules 5`; then " + steps
+	}
+	return fmt.Errorf("%w: the cell follows rules %d, which this release no longer has: %s", ErrForeign, rules, steps)
 }
 
 // CheckRecords is CheckRules for a log entry or a checkpoint that is only kept or applied.
-// A cell that has left rules 4 still has such from before.
+// A cell that has left older rules still has such from before.
 func CheckRecords(rules meta.Rules) error {
 	if rules < meta.Rules4 {
 		return fmt.Errorf("%w: the cell follows rules %d, and %s", ErrForeign, rules, ExportAndImport)

@@ -10,11 +10,12 @@
 package wire
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -89,7 +90,7 @@ const (
 	Dissent_Check_DIFFERS Dissent_Check_Outcome = 3
 	// It did not answer while it could.
 	Dissent_Check_LAPSED Dissent_Check_Outcome = 4
-	// It was away for some of that time, and is asked again when it is back. 0.5.0 takes this for LAPSED.
+	// It was away for some of that time, and is asked again when it is back.
 	Dissent_Check_AWAY Dissent_Check_Outcome = 5
 )
 
@@ -319,56 +320,6 @@ func (Status_Phase) EnumDescriptor() ([]byte, []int) {
 	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{52, 0}
 }
 
-type Membership_Step int32
-
-const (
-	Membership_PROMOTION Membership_Step = 0
-	// Only the last release writes these. Its marker repeats a demotion that has been committed.
-	Membership_DEMOTION Membership_Step = 1
-	Membership_MARKER   Membership_Step = 2
-)
-
-// Enum value maps for Membership_Step.
-var (
-	Membership_Step_name = map[int32]string{
-		0: "PROMOTION",
-		1: "DEMOTION",
-		2: "MARKER",
-	}
-	Membership_Step_value = map[string]int32{
-		"PROMOTION": 0,
-		"DEMOTION":  1,
-		"MARKER":    2,
-	}
-)
-
-func (x Membership_Step) Enum() *Membership_Step {
-	p := new(Membership_Step)
-	*p = x
-	return p
-}
-
-func (x Membership_Step) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (Membership_Step) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_core_wire_wire_proto_enumTypes[5].Descriptor()
-}
-
-func (Membership_Step) Type() protoreflect.EnumType {
-	return &file_internal_core_wire_wire_proto_enumTypes[5]
-}
-
-func (x Membership_Step) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use Membership_Step.Descriptor instead.
-func (Membership_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{71, 0}
-}
-
 type Member_Role int32
 
 const (
@@ -414,11 +365,11 @@ func (x Member_Role) String() string {
 }
 
 func (Member_Role) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_core_wire_wire_proto_enumTypes[6].Descriptor()
+	return file_internal_core_wire_wire_proto_enumTypes[5].Descriptor()
 }
 
 func (Member_Role) Type() protoreflect.EnumType {
-	return &file_internal_core_wire_wire_proto_enumTypes[6]
+	return &file_internal_core_wire_wire_proto_enumTypes[5]
 }
 
 func (x Member_Role) Number() protoreflect.EnumNumber {
@@ -492,11 +443,11 @@ func (x Command_Kind) String() string {
 }
 
 func (Command_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_core_wire_wire_proto_enumTypes[7].Descriptor()
+	return file_internal_core_wire_wire_proto_enumTypes[6].Descriptor()
 }
 
 func (Command_Kind) Type() protoreflect.EnumType {
-	return &file_internal_core_wire_wire_proto_enumTypes[7]
+	return &file_internal_core_wire_wire_proto_enumTypes[6]
 }
 
 func (x Command_Kind) Number() protoreflect.EnumNumber {
@@ -1090,7 +1041,7 @@ type Message_Replies struct {
 }
 
 type Message_Notice struct {
-	// From a seat to every gateway, from rules 6 on.
+	// From a seat to every gateway.
 	Notice *Notice `protobuf:"bytes,36,opt,name=notice,proto3,oneof"`
 }
 
@@ -1229,7 +1180,7 @@ type Bundle struct {
 	Id      uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	// Each call (meta.Call) led by its length.
 	Calls []byte `protobuf:"bytes,3,opt,name=calls,proto3" json:"calls,omitempty"`
-	// That of the calls, if they are reads. The last release's gateway sends none, and a round that holds reads has only this.
+	// That of the calls, if they are reads.
 	Digest []byte `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
 	Reads  bool   `protobuf:"varint,5,opt,name=reads,proto3" json:"reads,omitempty"`
 	// Renewals and keepalives, which are shed last.
@@ -1360,7 +1311,7 @@ type Submission struct {
 	// The only term in which its bundles may be ordered. The last release's gateway sends 0.
 	Term       uint64        `protobuf:"varint,820,opt,name=term,proto3" json:"term,omitempty"`
 	Unresolved []*Unresolved `protobuf:"bytes,821,rep,name=unresolved,proto3" json:"unresolved,omitempty"`
-	// The revocation.Edition by which the callers were judged. A gateway of 0.5.0 sends 0.
+	// The revocation.Edition by which the callers were judged.
 	Revocations   uint32 `protobuf:"fixed32,712,opt,name=revocations,proto3" json:"revocations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2187,7 +2138,7 @@ type Round struct {
 	Decisions []uint64  `protobuf:"varint,4,rep,packed,name=decisions,proto3" json:"decisions,omitempty"`
 	Purge     bool      `protobuf:"varint,5,opt,name=purge,proto3" json:"purge,omitempty"`
 	Writes    []*Bundle `protobuf:"bytes,6,rep,name=writes,proto3" json:"writes,omitempty"`
-	// Only until an upgraded cell is switched to rules 6. From then on reads are placed between rounds.
+	// Only in a log's rounds of rules 5 and older. Reads are placed between rounds.
 	Reads   []*Bundle `protobuf:"bytes,7,rep,name=reads,proto3" json:"reads,omitempty"`
 	Control *Control  `protobuf:"bytes,8,opt,name=control,proto3" json:"control,omitempty"`
 	// How many earlier decisions have since proved void. For statistics only.
@@ -2196,7 +2147,7 @@ type Round struct {
 	PlacedReads uint64 `protobuf:"varint,840,opt,name=placed_reads,json=placedReads,proto3" json:"placed_reads,omitempty"`
 	// The version of the rules that govern it. It never falls. Read it with wire.RulesOf.
 	Rules uint32 `protobuf:"varint,80,opt,name=rules,proto3" json:"rules,omitempty"`
-	// It ends State.migrating.
+	// It ends State.migrating. Only older releases set it, or unmigrated.
 	Migrated bool `protobuf:"varint,82,opt,name=migrated,proto3" json:"migrated,omitempty"`
 	// How far its lease time is ahead of the time by which timers may be decided. See package clock.
 	UnprovenMs uint32 `protobuf:"varint,170,opt,name=unproven_ms,json=unprovenMs,proto3" json:"unproven_ms,omitempty"`
@@ -2502,7 +2453,7 @@ type Control struct {
 	Eased []string `protobuf:"bytes,362,rep,name=eased,proto3" json:"eased,omitempty"`
 	// Those that an administrator has given. Each is answered once this entry is committed.
 	Orders []*Order `protobuf:"bytes,361,rep,name=orders,proto3" json:"orders,omitempty"`
-	// The rest is only from rules 6 on. Unless it is 0, this raises State.agreed.
+	// Unless it is 0, this raises State.agreed.
 	Agreed uint64 `protobuf:"varint,700,opt,name=agreed,proto3" json:"agreed,omitempty"`
 	// Each is new, or replaces the one with its serial.
 	Dissents []*Dissent `protobuf:"bytes,701,rep,name=dissents,proto3" json:"dissents,omitempty"`
@@ -2510,7 +2461,7 @@ type Control struct {
 	Closed []uint64 `protobuf:"varint,702,rep,packed,name=closed,proto3" json:"closed,omitempty"`
 	// These are added to State.unchecked.
 	Unchecked []*Unchecked `protobuf:"bytes,703,rep,name=unchecked,proto3" json:"unchecked,omitempty"`
-	// The rest is under any rules, and monitors of 0.5.0 pass it over. Unless it is 0, this is the new State.rotate_at.
+	// Unless it is 0, this is the new State.rotate_at.
 	RotateAt int64 `protobuf:"varint,710,opt,name=rotate_at,json=rotateAt,proto3" json:"rotate_at,omitempty"`
 	// Lies that were proved only after their teller had been decommissioned. Each amends the ejection with its serial.
 	Strikes []*Ejection `protobuf:"bytes,711,rep,name=strikes,proto3" json:"strikes,omitempty"`
@@ -4838,9 +4789,7 @@ type Delivery struct {
 	Number       uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	PreviousHash []byte                 `protobuf:"bytes,2,opt,name=previous_hash,json=previousHash,proto3" json:"previous_hash,omitempty"`
 	// The encoded Round, exactly as it was hashed; or nothing, if the seat was sent its preview.
-	Round []byte `protobuf:"bytes,3,opt,name=round,proto3" json:"round,omitempty"`
-	// The calls of each read bundle, or nothing if two other seats have answered them already.
-	Reads    [][]byte  `protobuf:"bytes,4,rep,name=reads,proto3" json:"reads,omitempty"`
+	Round    []byte    `protobuf:"bytes,3,opt,name=round,proto3" json:"round,omitempty"`
 	Position *Position `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
 	// The checkpoint that this round cuts, if any.
 	Cuts uint64 `protobuf:"varint,6,opt,name=cuts,proto3" json:"cuts,omitempty"`
@@ -4902,13 +4851,6 @@ func (x *Delivery) GetRound() []byte {
 	return nil
 }
 
-func (x *Delivery) GetReads() [][]byte {
-	if x != nil {
-		return x.Reads
-	}
-	return nil
-}
-
 func (x *Delivery) GetPosition() *Position {
 	if x != nil {
 		return x.Position
@@ -4943,7 +4885,6 @@ type Preview struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	Round         []byte                 `protobuf:"bytes,2,opt,name=round,proto3" json:"round,omitempty"`
-	Reads         [][]byte               `protobuf:"bytes,3,rep,name=reads,proto3" json:"reads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4988,13 +4929,6 @@ func (x *Preview) GetNumber() uint64 {
 func (x *Preview) GetRound() []byte {
 	if x != nil {
 		return x.Round
-	}
-	return nil
-}
-
-func (x *Preview) GetReads() [][]byte {
-	if x != nil {
-		return x.Reads
 	}
 	return nil
 }
@@ -6875,9 +6809,9 @@ type Fitness struct {
 	DiskWait int64 `protobuf:"varint,2,opt,name=disk_wait,json=diskWait,proto3" json:"disk_wait,omitempty"`
 	// It has no vote: it is not admitted, or stays out.
 	Abstains bool `protobuf:"varint,3,opt,name=abstains,proto3" json:"abstains,omitempty"`
-	// It has a vote, and no leader that commits. Release 0.5.0 never says so.
+	// It has a vote, and no leader that commits.
 	Unserved bool `protobuf:"varint,4,opt,name=unserved,proto3" json:"unserved,omitempty"`
-	// Only from a leader, and not from that of release 0.5.0.
+	// Only from a leader.
 	Headway       *Headway `protobuf:"bytes,5,opt,name=headway,proto3" json:"headway,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -7216,9 +7150,6 @@ func (x *Standing) GetRevoked() []string {
 // Membership is a rejoin.Change.
 type Membership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Step  Membership_Step        `protobuf:"varint,1,opt,name=step,proto3,enum=ledgerline.wire.Membership_Step" json:"step,omitempty"`
-	// Its Raft ID.
-	Monitor uint32 `protobuf:"varint,2,opt,name=monitor,proto3" json:"monitor,omitempty"`
 	// By Raft ID. Those that are left out are 0.
 	Generations   []uint32 `protobuf:"varint,3,rep,packed,name=generations,proto3" json:"generations,omitempty"`
 	Succeeded     uint32   `protobuf:"varint,4,opt,name=succeeded,proto3" json:"succeeded,omitempty"`
@@ -7254,20 +7185,6 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
 	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{71}
-}
-
-func (x *Membership) GetStep() Membership_Step {
-	if x != nil {
-		return x.Step
-	}
-	return Membership_PROMOTION
-}
-
-func (x *Membership) GetMonitor() uint32 {
-	if x != nil {
-		return x.Monitor
-	}
-	return 0
 }
 
 func (x *Membership) GetGenerations() []uint32 {
@@ -7369,11 +7286,13 @@ type DisposalReport struct {
 	// The monitor is not the last release's, and its cell has begun.
 	KeepsLayouts bool `protobuf:"varint,910,opt,name=keeps_layouts,json=keepsLayouts,proto3" json:"keeps_layouts,omitempty"`
 	// That of State.layout; and the layout itself, unless the warden has it.
-	LayoutSerial  uint64      `protobuf:"varint,911,opt,name=layout_serial,json=layoutSerial,proto3" json:"layout_serial,omitempty"`
-	Layout        *CellLayout `protobuf:"bytes,912,opt,name=layout,proto3" json:"layout,omitempty"`
-	Silences      []*Silence  `protobuf:"bytes,913,rep,name=silences,proto3" json:"silences,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LayoutSerial uint64      `protobuf:"varint,911,opt,name=layout_serial,json=layoutSerial,proto3" json:"layout_serial,omitempty"`
+	Layout       *CellLayout `protobuf:"bytes,912,opt,name=layout,proto3" json:"layout,omitempty"`
+	Silences     []*Silence  `protobuf:"bytes,913,rep,name=silences,proto3" json:"silences,omitempty"`
+	// The monitor's log has rounds, and needs no rules older than meta.OldestRules. One of 0.6.0 does not say.
+	BroughtForward bool `protobuf:"varint,914,opt,name=brought_forward,json=broughtForward,proto3" json:"brought_forward,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DisposalReport) Reset() {
@@ -7460,6 +7379,13 @@ func (x *DisposalReport) GetSilences() []*Silence {
 		return x.Silences
 	}
 	return nil
+}
+
+func (x *DisposalReport) GetBroughtForward() bool {
+	if x != nil {
+		return x.BroughtForward
+	}
+	return false
 }
 
 // Silence is how long a monitor has not heard the warden of a node, if that is a second or more.
@@ -7857,8 +7783,6 @@ type View struct {
 	// As in State; and the newest that the wardens attest for every node's program.
 	Rules         uint32 `protobuf:"varint,80,opt,name=rules,proto3" json:"rules,omitempty"`
 	AttestedRules uint32 `protobuf:"varint,81,opt,name=attested_rules,json=attestedRules,proto3" json:"attested_rules,omitempty"`
-	// As in State.
-	Migrating bool `protobuf:"varint,82,opt,name=migrating,proto3" json:"migrating,omitempty"`
 	// As in State, and at least 1. The last release's leader sends 0.
 	Cells uint32 `protobuf:"varint,480,opt,name=cells,proto3" json:"cells,omitempty"`
 	// What gateways have told of their callers since the last view.
@@ -8047,13 +7971,6 @@ func (x *View) GetAttestedRules() uint32 {
 		return x.AttestedRules
 	}
 	return 0
-}
-
-func (x *View) GetMigrating() bool {
-	if x != nil {
-		return x.Migrating
-	}
-	return false
 }
 
 func (x *View) GetCells() uint32 {
@@ -8348,9 +8265,8 @@ type Command struct {
 	Executor string                 `protobuf:"bytes,3,opt,name=executor,proto3" json:"executor,omitempty"`
 	// The entry to add to the list of revocations.
 	Serial string `protobuf:"bytes,4,opt,name=serial,proto3" json:"serial,omitempty"`
-	// The rules to switch to; and whether the migration that follows that switch has ended.
-	Rules    uint32 `protobuf:"varint,80,opt,name=rules,proto3" json:"rules,omitempty"`
-	Migrated bool   `protobuf:"varint,82,opt,name=migrated,proto3" json:"migrated,omitempty"`
+	// The rules to switch to.
+	Rules uint32 `protobuf:"varint,80,opt,name=rules,proto3" json:"rules,omitempty"`
 	// With REBUILD: the operator takes the executor's variant for the one that lies.
 	Distrust bool `protobuf:"varint,180,opt,name=distrust,proto3" json:"distrust,omitempty"`
 	// With ADMIT: go on even if nothing shows that no write is lost.
@@ -8435,13 +8351,6 @@ func (x *Command) GetRules() uint32 {
 		return x.Rules
 	}
 	return 0
-}
-
-func (x *Command) GetMigrated() bool {
-	if x != nil {
-		return x.Migrated
-	}
-	return false
 }
 
 func (x *Command) GetDistrust() bool {
@@ -9414,20 +9323,18 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\tdecisions\x18\x03 \x01(\x04R\tdecisions\x12\x16\n" +
 	"\x06voided\x18\x04 \x01(\x04R\x06voided\x12\x1a\n" +
 	"\blateness\x18\x05 \x03(\x04R\blateness\x12\x1c\n" +
-	"\trotations\x18\x06 \x01(\x04R\trotations\"\xf0\x01\n" +
+	"\trotations\x18\x06 \x01(\x04R\trotations\"\xe0\x01\n" +
 	"\bDelivery\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12#\n" +
 	"\rprevious_hash\x18\x02 \x01(\fR\fpreviousHash\x12\x14\n" +
-	"\x05round\x18\x03 \x01(\fR\x05round\x12\x14\n" +
-	"\x05reads\x18\x04 \x03(\fR\x05reads\x125\n" +
+	"\x05round\x18\x03 \x01(\fR\x05round\x125\n" +
 	"\bposition\x18\x05 \x01(\v2\x19.ledgerline.wire.PositionR\bposition\x12\x12\n" +
 	"\x04cuts\x18\x06 \x01(\x04R\x04cuts\x12\x12\n" +
 	"\x04hash\x18\a \x01(\fR\x04hash\x12\x1c\n" +
-	"\tsignature\x18Z \x01(\fR\tsignature\"M\n" +
+	"\tsignature\x18Z \x01(\fR\tsignatureJ\x04\b\x04\x10\x05\"=\n" +
 	"\aPreview\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\fR\x05round\x12\x14\n" +
-	"\x05reads\x18\x03 \x03(\fR\x05reads\"R\n" +
+	"\x05round\x18\x02 \x01(\fR\x05roundJ\x04\b\x03\x10\x04\"R\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12/\n" +
 	"\x06bundle\x18\x02 \x01(\v2\x17.ledgerline.wire.BundleR\x06bundle\"\x8e\x02\n" +
@@ -9627,23 +9534,16 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05blank\x18\a \x01(\bR\x05blank\x12\x18\n" +
 	"\apending\x18\b \x01(\bR\apending\x12\x1c\n" +
 	"\trefilling\x18\t \x01(\bR\trefilling\x12\x19\n" +
-	"\arevoked\x18\xc8\x05 \x03(\tR\arevoked\"\xcd\x01\n" +
+	"\arevoked\x18\xc8\x05 \x03(\tR\arevoked\"X\n" +
 	"\n" +
-	"Membership\x124\n" +
-	"\x04step\x18\x01 \x01(\x0e2 .ledgerline.wire.Membership.StepR\x04step\x12\x18\n" +
-	"\amonitor\x18\x02 \x01(\rR\amonitor\x12 \n" +
+	"Membership\x12 \n" +
 	"\vgenerations\x18\x03 \x03(\rR\vgenerations\x12\x1c\n" +
-	"\tsucceeded\x18\x04 \x01(\rR\tsucceeded\"/\n" +
-	"\x04Step\x12\r\n" +
-	"\tPROMOTION\x10\x00\x12\f\n" +
-	"\bDEMOTION\x10\x01\x12\n" +
-	"\n" +
-	"\x06MARKER\x10\x02\"\xc0\x01\n" +
+	"\tsucceeded\x18\x04 \x01(\rR\tsucceededJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xc0\x01\n" +
 	"\tProcesses\x126\n" +
 	"\tprocesses\x18\x01 \x03(\v2\x18.ledgerline.wire.ProcessR\tprocesses\x12\x19\n" +
 	"\basked_at\x18F \x01(\x03R\aaskedAt\x12*\n" +
 	"\x10layout_signature\x18\x8e\a \x01(\fR\x0flayoutSignature\x124\n" +
-	"\x06offers\x18\x8f\a \x03(\v2\x1b.ledgerline.wire.CellLayoutR\x06offers\"\x97\x03\n" +
+	"\x06offers\x18\x8f\a \x03(\v2\x1b.ledgerline.wire.CellLayoutR\x06offers\"\xc1\x03\n" +
 	"\x0eDisposalReport\x12\x19\n" +
 	"\basked_at\x18\x01 \x01(\x03R\aaskedAt\x12:\n" +
 	"\n" +
@@ -9654,7 +9554,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\rkeeps_layouts\x18\x8e\a \x01(\bR\fkeepsLayouts\x12$\n" +
 	"\rlayout_serial\x18\x8f\a \x01(\x04R\flayoutSerial\x124\n" +
 	"\x06layout\x18\x90\a \x01(\v2\x1b.ledgerline.wire.CellLayoutR\x06layout\x125\n" +
-	"\bsilences\x18\x91\a \x03(\v2\x18.ledgerline.wire.SilenceR\bsilences\"O\n" +
+	"\bsilences\x18\x91\a \x03(\v2\x18.ledgerline.wire.SilenceR\bsilences\x12(\n" +
+	"\x0fbrought_forward\x18\x92\a \x01(\bR\x0ebroughtForward\"O\n" +
 	"\aSilence\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12\x16\n" +
@@ -9697,7 +9598,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"keep_bytes\x18\xa2\a \x01(\x04H\x01R\tkeepBytes\x88\x01\x01\x12*\n" +
 	"\x10founding_unnoted\x18\xdd\v \x01(\bR\x0ffoundingUnnotedB\r\n" +
 	"\v_room_bytesB\r\n" +
-	"\v_keep_bytes\"\x9e\b\n" +
+	"\v_keep_bytes\"\x86\b\n" +
 	"\x04View\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -9719,8 +9620,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"lease_time\x18\x10 \x01(\x04R\tleaseTime\x12\x17\n" +
 	"\await_ms\x18\x11 \x01(\rR\x06waitMs\x12\x14\n" +
 	"\x05rules\x18P \x01(\rR\x05rules\x12%\n" +
-	"\x0eattested_rules\x18Q \x01(\rR\rattestedRules\x12\x1c\n" +
-	"\tmigrating\x18R \x01(\bR\tmigrating\x12\x15\n" +
+	"\x0eattested_rules\x18Q \x01(\rR\rattestedRules\x12\x15\n" +
 	"\x05cells\x18\xe0\x03 \x01(\rR\x05cells\x123\n" +
 	"\acallers\x18\xa2\x02 \x03(\v2\x18.ledgerline.wire.CallersR\acallers\x12\x1e\n" +
 	"\n" +
@@ -9736,7 +9636,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\tunchecked\x18\xbf\x05 \x03(\v2\x1a.ledgerline.wire.UncheckedR\tunchecked\x12\x11\n" +
 	"\x03era\x18\x9c\x04 \x01(\x06R\x03era\x12 \n" +
 	"\vbinds_terms\x18\xb4\x06 \x01(\bR\n" +
-	"bindsTerms\"\x9d\x04\n" +
+	"bindsTermsJ\x04\bR\x10S\"\x9d\x04\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x1c.ledgerline.wire.Member.RoleR\x04role\x122\n" +
@@ -9770,14 +9670,13 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\aHistory\x127\n" +
 	"\tejections\x18\x01 \x03(\v2\x19.ledgerline.wire.EjectionR\tejections\x12\x18\n" +
 	"\arevoked\x18\x02 \x03(\tR\arevoked\x12)\n" +
-	"\x04eras\x18\x9c\x04 \x03(\v2\x14.ledgerline.wire.EraR\x04eras\"\x91\x05\n" +
+	"\x04eras\x18\x9c\x04 \x03(\v2\x14.ledgerline.wire.EraR\x04eras\"\xfb\x04\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1d.ledgerline.wire.Command.KindR\x04kind\x12\x1a\n" +
 	"\bexecutor\x18\x03 \x01(\tR\bexecutor\x12\x16\n" +
 	"\x06serial\x18\x04 \x01(\tR\x06serial\x12\x14\n" +
-	"\x05rules\x18P \x01(\rR\x05rules\x12\x1a\n" +
-	"\bmigrated\x18R \x01(\bR\bmigrated\x12\x1b\n" +
+	"\x05rules\x18P \x01(\rR\x05rules\x12\x1b\n" +
 	"\bdistrust\x18\xb4\x01 \x01(\bR\bdistrust\x12\x1f\n" +
 	"\vaccept_loss\x18A \x01(\bR\n" +
 	"acceptLoss\x12\x16\n" +
@@ -9805,7 +9704,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\fSWITCH_RULES\x10P\x12\x11\n" +
 	"\fPAUSE_WRITES\x10\xc6\x05\x12\x12\n" +
 	"\rRESUME_WRITES\x10\xc7\x05\x12\x11\n" +
-	"\fFOLLOW_CLOCK\x10\xc8\x05\"P\n" +
+	"\fFOLLOW_CLOCK\x10\xc8\x05J\x04\bR\x10S\"P\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x1f\n" +
@@ -9833,7 +9732,7 @@ func file_internal_core_wire_wire_proto_rawDescGZIP() []byte {
 	return file_internal_core_wire_wire_proto_rawDescData
 }
 
-var file_internal_core_wire_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
+var file_internal_core_wire_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
 var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 87)
 var file_internal_core_wire_wire_proto_goTypes = []any{
 	(Refusal_Reason)(0),        // 0: ledgerline.wire.Refusal.Reason
@@ -9841,242 +9740,240 @@ var file_internal_core_wire_wire_proto_goTypes = []any{
 	(Ejection_Reason)(0),       // 2: ledgerline.wire.Ejection.Reason
 	(Statement_Kind)(0),        // 3: ledgerline.wire.Statement.Kind
 	(Status_Phase)(0),          // 4: ledgerline.wire.Status.Phase
-	(Membership_Step)(0),       // 5: ledgerline.wire.Membership.Step
-	(Member_Role)(0),           // 6: ledgerline.wire.Member.Role
-	(Command_Kind)(0),          // 7: ledgerline.wire.Command.Kind
-	(*Message)(nil),            // 8: ledgerline.wire.Message
-	(*Bundle)(nil),             // 9: ledgerline.wire.Bundle
-	(*Submission)(nil),         // 10: ledgerline.wire.Submission
-	(*Unresolved)(nil),         // 11: ledgerline.wire.Unresolved
-	(*Demand)(nil),             // 12: ledgerline.wire.Demand
-	(*Budget)(nil),             // 13: ledgerline.wire.Budget
-	(*Callers)(nil),            // 14: ledgerline.wire.Callers
-	(*Receipt)(nil),            // 15: ledgerline.wire.Receipt
-	(*Omission)(nil),           // 16: ledgerline.wire.Omission
-	(*Resend)(nil),             // 17: ledgerline.wire.Resend
-	(*Notice)(nil),             // 18: ledgerline.wire.Notice
-	(*Spared)(nil),             // 19: ledgerline.wire.Spared
-	(*Confirmation)(nil),       // 20: ledgerline.wire.Confirmation
-	(*Refusal)(nil),            // 21: ledgerline.wire.Refusal
-	(*Round)(nil),              // 22: ledgerline.wire.Round
-	(*CellLayout)(nil),         // 23: ledgerline.wire.CellLayout
-	(*Control)(nil),            // 24: ledgerline.wire.Control
-	(*Unchecked)(nil),          // 25: ledgerline.wire.Unchecked
-	(*Promotion)(nil),          // 26: ledgerline.wire.Promotion
-	(*Seating)(nil),            // 27: ledgerline.wire.Seating
-	(*Seat)(nil),               // 28: ledgerline.wire.Seat
-	(*Certificate)(nil),        // 29: ledgerline.wire.Certificate
-	(*Certificates)(nil),       // 30: ledgerline.wire.Certificates
-	(*Audit)(nil),              // 31: ledgerline.wire.Audit
-	(*Tie)(nil),                // 32: ledgerline.wire.Tie
-	(*Suspect)(nil),            // 33: ledgerline.wire.Suspect
-	(*Dissent)(nil),            // 34: ledgerline.wire.Dissent
-	(*Replay)(nil),             // 35: ledgerline.wire.Replay
-	(*Replayed)(nil),           // 36: ledgerline.wire.Replayed
-	(*Order)(nil),              // 37: ledgerline.wire.Order
-	(*Ejection)(nil),           // 38: ledgerline.wire.Ejection
-	(*Evidence)(nil),           // 39: ledgerline.wire.Evidence
-	(*Restoration)(nil),        // 40: ledgerline.wire.Restoration
-	(*State)(nil),              // 41: ledgerline.wire.State
-	(*Era)(nil),                // 42: ledgerline.wire.Era
-	(*StateCopy)(nil),          // 43: ledgerline.wire.StateCopy
-	(*KeptState)(nil),          // 44: ledgerline.wire.KeptState
-	(*Directive)(nil),          // 45: ledgerline.wire.Directive
-	(*Counters)(nil),           // 46: ledgerline.wire.Counters
-	(*Delivery)(nil),           // 47: ledgerline.wire.Delivery
-	(*Preview)(nil),            // 48: ledgerline.wire.Preview
-	(*Placement)(nil),          // 49: ledgerline.wire.Placement
-	(*Deliveries)(nil),         // 50: ledgerline.wire.Deliveries
-	(*Position)(nil),           // 51: ledgerline.wire.Position
-	(*Reply)(nil),              // 52: ledgerline.wire.Reply
-	(*Replies)(nil),            // 53: ledgerline.wire.Replies
-	(*Relay)(nil),              // 54: ledgerline.wire.Relay
-	(*Dispute)(nil),            // 55: ledgerline.wire.Dispute
-	(*Statement)(nil),          // 56: ledgerline.wire.Statement
-	(*Vote)(nil),               // 57: ledgerline.wire.Vote
-	(*Reports)(nil),            // 58: ledgerline.wire.Reports
-	(*Complaint)(nil),          // 59: ledgerline.wire.Complaint
-	(*Status)(nil),             // 60: ledgerline.wire.Status
-	(*Progress)(nil),           // 61: ledgerline.wire.Progress
-	(*Opening)(nil),            // 62: ledgerline.wire.Opening
-	(*CheckpointRequest)(nil),  // 63: ledgerline.wire.CheckpointRequest
-	(*CheckpointPart)(nil),     // 64: ledgerline.wire.CheckpointPart
-	(*RangeRequest)(nil),       // 65: ledgerline.wire.RangeRequest
-	(*Range)(nil),              // 66: ledgerline.wire.Range
-	(*HeadRequest)(nil),        // 67: ledgerline.wire.HeadRequest
-	(*Head)(nil),               // 68: ledgerline.wire.Head
-	(*LeadCheck)(nil),          // 69: ledgerline.wire.LeadCheck
-	(*LeadAnswer)(nil),         // 70: ledgerline.wire.LeadAnswer
-	(*ClockProbe)(nil),         // 71: ledgerline.wire.ClockProbe
-	(*Reading)(nil),            // 72: ledgerline.wire.Reading
-	(*Ping)(nil),               // 73: ledgerline.wire.Ping
-	(*Echo)(nil),               // 74: ledgerline.wire.Echo
-	(*Fitness)(nil),            // 75: ledgerline.wire.Fitness
-	(*Headway)(nil),            // 76: ledgerline.wire.Headway
-	(*Inquiry)(nil),            // 77: ledgerline.wire.Inquiry
-	(*Standing)(nil),           // 78: ledgerline.wire.Standing
-	(*Membership)(nil),         // 79: ledgerline.wire.Membership
-	(*Processes)(nil),          // 80: ledgerline.wire.Processes
-	(*DisposalReport)(nil),     // 81: ledgerline.wire.DisposalReport
-	(*Silence)(nil),            // 82: ledgerline.wire.Silence
-	(*Reach)(nil),              // 83: ledgerline.wire.Reach
-	(*Process)(nil),            // 84: ledgerline.wire.Process
-	(*View)(nil),               // 85: ledgerline.wire.View
-	(*Member)(nil),             // 86: ledgerline.wire.Member
-	(*History)(nil),            // 87: ledgerline.wire.History
-	(*Command)(nil),            // 88: ledgerline.wire.Command
-	(*Outcome)(nil),            // 89: ledgerline.wire.Outcome
-	(*JournalEntry)(nil),       // 90: ledgerline.wire.JournalEntry
-	(*CellLayout_Node)(nil),    // 91: ledgerline.wire.CellLayout.Node
-	(*Tie_Claim)(nil),          // 92: ledgerline.wire.Tie.Claim
-	(*Suspect_Span)(nil),       // 93: ledgerline.wire.Suspect.Span
-	(*Dissent_Check)(nil),      // 94: ledgerline.wire.Dissent.Check
+	(Member_Role)(0),           // 5: ledgerline.wire.Member.Role
+	(Command_Kind)(0),          // 6: ledgerline.wire.Command.Kind
+	(*Message)(nil),            // 7: ledgerline.wire.Message
+	(*Bundle)(nil),             // 8: ledgerline.wire.Bundle
+	(*Submission)(nil),         // 9: ledgerline.wire.Submission
+	(*Unresolved)(nil),         // 10: ledgerline.wire.Unresolved
+	(*Demand)(nil),             // 11: ledgerline.wire.Demand
+	(*Budget)(nil),             // 12: ledgerline.wire.Budget
+	(*Callers)(nil),            // 13: ledgerline.wire.Callers
+	(*Receipt)(nil),            // 14: ledgerline.wire.Receipt
+	(*Omission)(nil),           // 15: ledgerline.wire.Omission
+	(*Resend)(nil),             // 16: ledgerline.wire.Resend
+	(*Notice)(nil),             // 17: ledgerline.wire.Notice
+	(*Spared)(nil),             // 18: ledgerline.wire.Spared
+	(*Confirmation)(nil),       // 19: ledgerline.wire.Confirmation
+	(*Refusal)(nil),            // 20: ledgerline.wire.Refusal
+	(*Round)(nil),              // 21: ledgerline.wire.Round
+	(*CellLayout)(nil),         // 22: ledgerline.wire.CellLayout
+	(*Control)(nil),            // 23: ledgerline.wire.Control
+	(*Unchecked)(nil),          // 24: ledgerline.wire.Unchecked
+	(*Promotion)(nil),          // 25: ledgerline.wire.Promotion
+	(*Seating)(nil),            // 26: ledgerline.wire.Seating
+	(*Seat)(nil),               // 27: ledgerline.wire.Seat
+	(*Certificate)(nil),        // 28: ledgerline.wire.Certificate
+	(*Certificates)(nil),       // 29: ledgerline.wire.Certificates
+	(*Audit)(nil),              // 30: ledgerline.wire.Audit
+	(*Tie)(nil),                // 31: ledgerline.wire.Tie
+	(*Suspect)(nil),            // 32: ledgerline.wire.Suspect
+	(*Dissent)(nil),            // 33: ledgerline.wire.Dissent
+	(*Replay)(nil),             // 34: ledgerline.wire.Replay
+	(*Replayed)(nil),           // 35: ledgerline.wire.Replayed
+	(*Order)(nil),              // 36: ledgerline.wire.Order
+	(*Ejection)(nil),           // 37: ledgerline.wire.Ejection
+	(*Evidence)(nil),           // 38: ledgerline.wire.Evidence
+	(*Restoration)(nil),        // 39: ledgerline.wire.Restoration
+	(*State)(nil),              // 40: ledgerline.wire.State
+	(*Era)(nil),                // 41: ledgerline.wire.Era
+	(*StateCopy)(nil),          // 42: ledgerline.wire.StateCopy
+	(*KeptState)(nil),          // 43: ledgerline.wire.KeptState
+	(*Directive)(nil),          // 44: ledgerline.wire.Directive
+	(*Counters)(nil),           // 45: ledgerline.wire.Counters
+	(*Delivery)(nil),           // 46: ledgerline.wire.Delivery
+	(*Preview)(nil),            // 47: ledgerline.wire.Preview
+	(*Placement)(nil),          // 48: ledgerline.wire.Placement
+	(*Deliveries)(nil),         // 49: ledgerline.wire.Deliveries
+	(*Position)(nil),           // 50: ledgerline.wire.Position
+	(*Reply)(nil),              // 51: ledgerline.wire.Reply
+	(*Replies)(nil),            // 52: ledgerline.wire.Replies
+	(*Relay)(nil),              // 53: ledgerline.wire.Relay
+	(*Dispute)(nil),            // 54: ledgerline.wire.Dispute
+	(*Statement)(nil),          // 55: ledgerline.wire.Statement
+	(*Vote)(nil),               // 56: ledgerline.wire.Vote
+	(*Reports)(nil),            // 57: ledgerline.wire.Reports
+	(*Complaint)(nil),          // 58: ledgerline.wire.Complaint
+	(*Status)(nil),             // 59: ledgerline.wire.Status
+	(*Progress)(nil),           // 60: ledgerline.wire.Progress
+	(*Opening)(nil),            // 61: ledgerline.wire.Opening
+	(*CheckpointRequest)(nil),  // 62: ledgerline.wire.CheckpointRequest
+	(*CheckpointPart)(nil),     // 63: ledgerline.wire.CheckpointPart
+	(*RangeRequest)(nil),       // 64: ledgerline.wire.RangeRequest
+	(*Range)(nil),              // 65: ledgerline.wire.Range
+	(*HeadRequest)(nil),        // 66: ledgerline.wire.HeadRequest
+	(*Head)(nil),               // 67: ledgerline.wire.Head
+	(*LeadCheck)(nil),          // 68: ledgerline.wire.LeadCheck
+	(*LeadAnswer)(nil),         // 69: ledgerline.wire.LeadAnswer
+	(*ClockProbe)(nil),         // 70: ledgerline.wire.ClockProbe
+	(*Reading)(nil),            // 71: ledgerline.wire.Reading
+	(*Ping)(nil),               // 72: ledgerline.wire.Ping
+	(*Echo)(nil),               // 73: ledgerline.wire.Echo
+	(*Fitness)(nil),            // 74: ledgerline.wire.Fitness
+	(*Headway)(nil),            // 75: ledgerline.wire.Headway
+	(*Inquiry)(nil),            // 76: ledgerline.wire.Inquiry
+	(*Standing)(nil),           // 77: ledgerline.wire.Standing
+	(*Membership)(nil),         // 78: ledgerline.wire.Membership
+	(*Processes)(nil),          // 79: ledgerline.wire.Processes
+	(*DisposalReport)(nil),     // 80: ledgerline.wire.DisposalReport
+	(*Silence)(nil),            // 81: ledgerline.wire.Silence
+	(*Reach)(nil),              // 82: ledgerline.wire.Reach
+	(*Process)(nil),            // 83: ledgerline.wire.Process
+	(*View)(nil),               // 84: ledgerline.wire.View
+	(*Member)(nil),             // 85: ledgerline.wire.Member
+	(*History)(nil),            // 86: ledgerline.wire.History
+	(*Command)(nil),            // 87: ledgerline.wire.Command
+	(*Outcome)(nil),            // 88: ledgerline.wire.Outcome
+	(*JournalEntry)(nil),       // 89: ledgerline.wire.JournalEntry
+	(*CellLayout_Node)(nil),    // 90: ledgerline.wire.CellLayout.Node
+	(*Tie_Claim)(nil),          // 91: ledgerline.wire.Tie.Claim
+	(*Suspect_Span)(nil),       // 92: ledgerline.wire.Suspect.Span
+	(*Dissent_Check)(nil),      // 93: ledgerline.wire.Dissent.Check
 }
 var file_internal_core_wire_wire_proto_depIdxs = []int32{
-	71,  // 0: ledgerline.wire.Message.clock_probe:type_name -> ledgerline.wire.ClockProbe
-	72,  // 1: ledgerline.wire.Message.reading:type_name -> ledgerline.wire.Reading
-	77,  // 2: ledgerline.wire.Message.inquiry:type_name -> ledgerline.wire.Inquiry
-	78,  // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
-	69,  // 4: ledgerline.wire.Message.lead_check:type_name -> ledgerline.wire.LeadCheck
-	70,  // 5: ledgerline.wire.Message.lead_answer:type_name -> ledgerline.wire.LeadAnswer
-	10,  // 6: ledgerline.wire.Message.submission:type_name -> ledgerline.wire.Submission
-	55,  // 7: ledgerline.wire.Message.dispute:type_name -> ledgerline.wire.Dispute
-	88,  // 8: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
-	85,  // 9: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
-	87,  // 10: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
-	21,  // 11: ledgerline.wire.Message.refusal:type_name -> ledgerline.wire.Refusal
-	54,  // 12: ledgerline.wire.Message.relay:type_name -> ledgerline.wire.Relay
-	89,  // 13: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
-	50,  // 14: ledgerline.wire.Message.deliveries:type_name -> ledgerline.wire.Deliveries
-	30,  // 15: ledgerline.wire.Message.certificates:type_name -> ledgerline.wire.Certificates
-	43,  // 16: ledgerline.wire.Message.state_copy:type_name -> ledgerline.wire.StateCopy
-	19,  // 17: ledgerline.wire.Message.spared:type_name -> ledgerline.wire.Spared
-	20,  // 18: ledgerline.wire.Message.confirmation:type_name -> ledgerline.wire.Confirmation
-	60,  // 19: ledgerline.wire.Message.status:type_name -> ledgerline.wire.Status
-	57,  // 20: ledgerline.wire.Message.vote:type_name -> ledgerline.wire.Vote
-	56,  // 21: ledgerline.wire.Message.statement:type_name -> ledgerline.wire.Statement
-	58,  // 22: ledgerline.wire.Message.reports:type_name -> ledgerline.wire.Reports
-	59,  // 23: ledgerline.wire.Message.complaint:type_name -> ledgerline.wire.Complaint
-	53,  // 24: ledgerline.wire.Message.replies:type_name -> ledgerline.wire.Replies
-	18,  // 25: ledgerline.wire.Message.notice:type_name -> ledgerline.wire.Notice
-	18,  // 26: ledgerline.wire.Message.recalls:type_name -> ledgerline.wire.Notice
-	63,  // 27: ledgerline.wire.Message.checkpoint_request:type_name -> ledgerline.wire.CheckpointRequest
-	64,  // 28: ledgerline.wire.Message.checkpoint_part:type_name -> ledgerline.wire.CheckpointPart
-	65,  // 29: ledgerline.wire.Message.range_request:type_name -> ledgerline.wire.RangeRequest
-	66,  // 30: ledgerline.wire.Message.range:type_name -> ledgerline.wire.Range
-	80,  // 31: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
-	81,  // 32: ledgerline.wire.Message.disposal_report:type_name -> ledgerline.wire.DisposalReport
-	67,  // 33: ledgerline.wire.Message.head_request:type_name -> ledgerline.wire.HeadRequest
-	68,  // 34: ledgerline.wire.Message.head:type_name -> ledgerline.wire.Head
-	73,  // 35: ledgerline.wire.Message.ping:type_name -> ledgerline.wire.Ping
-	74,  // 36: ledgerline.wire.Message.echo:type_name -> ledgerline.wire.Echo
-	9,   // 37: ledgerline.wire.Submission.bundles:type_name -> ledgerline.wire.Bundle
-	15,  // 38: ledgerline.wire.Submission.receipt:type_name -> ledgerline.wire.Receipt
-	14,  // 39: ledgerline.wire.Submission.callers:type_name -> ledgerline.wire.Callers
-	12,  // 40: ledgerline.wire.Submission.demand:type_name -> ledgerline.wire.Demand
-	11,  // 41: ledgerline.wire.Submission.unresolved:type_name -> ledgerline.wire.Unresolved
-	16,  // 42: ledgerline.wire.Receipt.omissions:type_name -> ledgerline.wire.Omission
+	70,  // 0: ledgerline.wire.Message.clock_probe:type_name -> ledgerline.wire.ClockProbe
+	71,  // 1: ledgerline.wire.Message.reading:type_name -> ledgerline.wire.Reading
+	76,  // 2: ledgerline.wire.Message.inquiry:type_name -> ledgerline.wire.Inquiry
+	77,  // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
+	68,  // 4: ledgerline.wire.Message.lead_check:type_name -> ledgerline.wire.LeadCheck
+	69,  // 5: ledgerline.wire.Message.lead_answer:type_name -> ledgerline.wire.LeadAnswer
+	9,   // 6: ledgerline.wire.Message.submission:type_name -> ledgerline.wire.Submission
+	54,  // 7: ledgerline.wire.Message.dispute:type_name -> ledgerline.wire.Dispute
+	87,  // 8: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
+	84,  // 9: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
+	86,  // 10: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
+	20,  // 11: ledgerline.wire.Message.refusal:type_name -> ledgerline.wire.Refusal
+	53,  // 12: ledgerline.wire.Message.relay:type_name -> ledgerline.wire.Relay
+	88,  // 13: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
+	49,  // 14: ledgerline.wire.Message.deliveries:type_name -> ledgerline.wire.Deliveries
+	29,  // 15: ledgerline.wire.Message.certificates:type_name -> ledgerline.wire.Certificates
+	42,  // 16: ledgerline.wire.Message.state_copy:type_name -> ledgerline.wire.StateCopy
+	18,  // 17: ledgerline.wire.Message.spared:type_name -> ledgerline.wire.Spared
+	19,  // 18: ledgerline.wire.Message.confirmation:type_name -> ledgerline.wire.Confirmation
+	59,  // 19: ledgerline.wire.Message.status:type_name -> ledgerline.wire.Status
+	56,  // 20: ledgerline.wire.Message.vote:type_name -> ledgerline.wire.Vote
+	55,  // 21: ledgerline.wire.Message.statement:type_name -> ledgerline.wire.Statement
+	57,  // 22: ledgerline.wire.Message.reports:type_name -> ledgerline.wire.Reports
+	58,  // 23: ledgerline.wire.Message.complaint:type_name -> ledgerline.wire.Complaint
+	52,  // 24: ledgerline.wire.Message.replies:type_name -> ledgerline.wire.Replies
+	17,  // 25: ledgerline.wire.Message.notice:type_name -> ledgerline.wire.Notice
+	17,  // 26: ledgerline.wire.Message.recalls:type_name -> ledgerline.wire.Notice
+	62,  // 27: ledgerline.wire.Message.checkpoint_request:type_name -> ledgerline.wire.CheckpointRequest
+	63,  // 28: ledgerline.wire.Message.checkpoint_part:type_name -> ledgerline.wire.CheckpointPart
+	64,  // 29: ledgerline.wire.Message.range_request:type_name -> ledgerline.wire.RangeRequest
+	65,  // 30: ledgerline.wire.Message.range:type_name -> ledgerline.wire.Range
+	79,  // 31: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
+	80,  // 32: ledgerline.wire.Message.disposal_report:type_name -> ledgerline.wire.DisposalReport
+	66,  // 33: ledgerline.wire.Message.head_request:type_name -> ledgerline.wire.HeadRequest
+	67,  // 34: ledgerline.wire.Message.head:type_name -> ledgerline.wire.Head
+	72,  // 35: ledgerline.wire.Message.ping:type_name -> ledgerline.wire.Ping
+	73,  // 36: ledgerline.wire.Message.echo:type_name -> ledgerline.wire.Echo
+	8,   // 37: ledgerline.wire.Submission.bundles:type_name -> ledgerline.wire.Bundle
+	14,  // 38: ledgerline.wire.Submission.receipt:type_name -> ledgerline.wire.Receipt
+	13,  // 39: ledgerline.wire.Submission.callers:type_name -> ledgerline.wire.Callers
+	11,  // 40: ledgerline.wire.Submission.demand:type_name -> ledgerline.wire.Demand
+	10,  // 41: ledgerline.wire.Submission.unresolved:type_name -> ledgerline.wire.Unresolved
+	15,  // 42: ledgerline.wire.Receipt.omissions:type_name -> ledgerline.wire.Omission
 	0,   // 43: ledgerline.wire.Refusal.reason:type_name -> ledgerline.wire.Refusal.Reason
-	9,   // 44: ledgerline.wire.Round.writes:type_name -> ledgerline.wire.Bundle
-	9,   // 45: ledgerline.wire.Round.reads:type_name -> ledgerline.wire.Bundle
-	24,  // 46: ledgerline.wire.Round.control:type_name -> ledgerline.wire.Control
-	23,  // 47: ledgerline.wire.Round.layout:type_name -> ledgerline.wire.CellLayout
-	91,  // 48: ledgerline.wire.CellLayout.nodes:type_name -> ledgerline.wire.CellLayout.Node
-	29,  // 49: ledgerline.wire.Control.certify:type_name -> ledgerline.wire.Certificate
-	38,  // 50: ledgerline.wire.Control.ejections:type_name -> ledgerline.wire.Ejection
-	31,  // 51: ledgerline.wire.Control.audit:type_name -> ledgerline.wire.Audit
-	27,  // 52: ledgerline.wire.Control.seatings:type_name -> ledgerline.wire.Seating
-	40,  // 53: ledgerline.wire.Control.restorations:type_name -> ledgerline.wire.Restoration
-	26,  // 54: ledgerline.wire.Control.promotions:type_name -> ledgerline.wire.Promotion
-	32,  // 55: ledgerline.wire.Control.tie:type_name -> ledgerline.wire.Tie
-	37,  // 56: ledgerline.wire.Control.orders:type_name -> ledgerline.wire.Order
-	34,  // 57: ledgerline.wire.Control.dissents:type_name -> ledgerline.wire.Dissent
-	25,  // 58: ledgerline.wire.Control.unchecked:type_name -> ledgerline.wire.Unchecked
-	38,  // 59: ledgerline.wire.Control.strikes:type_name -> ledgerline.wire.Ejection
-	33,  // 60: ledgerline.wire.Control.audited:type_name -> ledgerline.wire.Suspect
-	28,  // 61: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
-	31,  // 62: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
-	29,  // 63: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
-	92,  // 64: ledgerline.wire.Tie.claims:type_name -> ledgerline.wire.Tie.Claim
-	93,  // 65: ledgerline.wire.Suspect.covered:type_name -> ledgerline.wire.Suspect.Span
-	94,  // 66: ledgerline.wire.Dissent.checks:type_name -> ledgerline.wire.Dissent.Check
-	7,   // 67: ledgerline.wire.Order.kind:type_name -> ledgerline.wire.Command.Kind
+	8,   // 44: ledgerline.wire.Round.writes:type_name -> ledgerline.wire.Bundle
+	8,   // 45: ledgerline.wire.Round.reads:type_name -> ledgerline.wire.Bundle
+	23,  // 46: ledgerline.wire.Round.control:type_name -> ledgerline.wire.Control
+	22,  // 47: ledgerline.wire.Round.layout:type_name -> ledgerline.wire.CellLayout
+	90,  // 48: ledgerline.wire.CellLayout.nodes:type_name -> ledgerline.wire.CellLayout.Node
+	28,  // 49: ledgerline.wire.Control.certify:type_name -> ledgerline.wire.Certificate
+	37,  // 50: ledgerline.wire.Control.ejections:type_name -> ledgerline.wire.Ejection
+	30,  // 51: ledgerline.wire.Control.audit:type_name -> ledgerline.wire.Audit
+	26,  // 52: ledgerline.wire.Control.seatings:type_name -> ledgerline.wire.Seating
+	39,  // 53: ledgerline.wire.Control.restorations:type_name -> ledgerline.wire.Restoration
+	25,  // 54: ledgerline.wire.Control.promotions:type_name -> ledgerline.wire.Promotion
+	31,  // 55: ledgerline.wire.Control.tie:type_name -> ledgerline.wire.Tie
+	36,  // 56: ledgerline.wire.Control.orders:type_name -> ledgerline.wire.Order
+	33,  // 57: ledgerline.wire.Control.dissents:type_name -> ledgerline.wire.Dissent
+	24,  // 58: ledgerline.wire.Control.unchecked:type_name -> ledgerline.wire.Unchecked
+	37,  // 59: ledgerline.wire.Control.strikes:type_name -> ledgerline.wire.Ejection
+	32,  // 60: ledgerline.wire.Control.audited:type_name -> ledgerline.wire.Suspect
+	27,  // 61: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
+	30,  // 62: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
+	28,  // 63: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
+	91,  // 64: ledgerline.wire.Tie.claims:type_name -> ledgerline.wire.Tie.Claim
+	92,  // 65: ledgerline.wire.Suspect.covered:type_name -> ledgerline.wire.Suspect.Span
+	93,  // 66: ledgerline.wire.Dissent.checks:type_name -> ledgerline.wire.Dissent.Check
+	6,   // 67: ledgerline.wire.Order.kind:type_name -> ledgerline.wire.Command.Kind
 	2,   // 68: ledgerline.wire.Ejection.reason:type_name -> ledgerline.wire.Ejection.Reason
-	39,  // 69: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
-	33,  // 70: ledgerline.wire.Ejection.witnesses:type_name -> ledgerline.wire.Suspect
-	56,  // 71: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
-	28,  // 72: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
-	45,  // 73: ledgerline.wire.State.directives:type_name -> ledgerline.wire.Directive
-	29,  // 74: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
-	38,  // 75: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
-	46,  // 76: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
-	79,  // 77: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
-	32,  // 78: ledgerline.wire.State.ties:type_name -> ledgerline.wire.Tie
-	33,  // 79: ledgerline.wire.State.suspects:type_name -> ledgerline.wire.Suspect
-	37,  // 80: ledgerline.wire.State.orders:type_name -> ledgerline.wire.Order
-	42,  // 81: ledgerline.wire.State.eras:type_name -> ledgerline.wire.Era
-	34,  // 82: ledgerline.wire.State.dissents:type_name -> ledgerline.wire.Dissent
-	25,  // 83: ledgerline.wire.State.unchecked:type_name -> ledgerline.wire.Unchecked
-	23,  // 84: ledgerline.wire.State.layout:type_name -> ledgerline.wire.CellLayout
-	43,  // 85: ledgerline.wire.KeptState.copy:type_name -> ledgerline.wire.StateCopy
-	51,  // 86: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
-	9,   // 87: ledgerline.wire.Placement.bundle:type_name -> ledgerline.wire.Bundle
-	47,  // 88: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
-	48,  // 89: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
-	17,  // 90: ledgerline.wire.Deliveries.resend:type_name -> ledgerline.wire.Resend
-	49,  // 91: ledgerline.wire.Deliveries.placements:type_name -> ledgerline.wire.Placement
-	52,  // 92: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
-	56,  // 93: ledgerline.wire.Replies.statement:type_name -> ledgerline.wire.Statement
-	52,  // 94: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
-	56,  // 95: ledgerline.wire.Relay.statement:type_name -> ledgerline.wire.Statement
-	56,  // 96: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
+	38,  // 69: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
+	32,  // 70: ledgerline.wire.Ejection.witnesses:type_name -> ledgerline.wire.Suspect
+	55,  // 71: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
+	27,  // 72: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
+	44,  // 73: ledgerline.wire.State.directives:type_name -> ledgerline.wire.Directive
+	28,  // 74: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
+	37,  // 75: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
+	45,  // 76: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
+	78,  // 77: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
+	31,  // 78: ledgerline.wire.State.ties:type_name -> ledgerline.wire.Tie
+	32,  // 79: ledgerline.wire.State.suspects:type_name -> ledgerline.wire.Suspect
+	36,  // 80: ledgerline.wire.State.orders:type_name -> ledgerline.wire.Order
+	41,  // 81: ledgerline.wire.State.eras:type_name -> ledgerline.wire.Era
+	33,  // 82: ledgerline.wire.State.dissents:type_name -> ledgerline.wire.Dissent
+	24,  // 83: ledgerline.wire.State.unchecked:type_name -> ledgerline.wire.Unchecked
+	22,  // 84: ledgerline.wire.State.layout:type_name -> ledgerline.wire.CellLayout
+	42,  // 85: ledgerline.wire.KeptState.copy:type_name -> ledgerline.wire.StateCopy
+	50,  // 86: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
+	8,   // 87: ledgerline.wire.Placement.bundle:type_name -> ledgerline.wire.Bundle
+	46,  // 88: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
+	47,  // 89: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
+	16,  // 90: ledgerline.wire.Deliveries.resend:type_name -> ledgerline.wire.Resend
+	48,  // 91: ledgerline.wire.Deliveries.placements:type_name -> ledgerline.wire.Placement
+	51,  // 92: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
+	55,  // 93: ledgerline.wire.Replies.statement:type_name -> ledgerline.wire.Statement
+	51,  // 94: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
+	55,  // 95: ledgerline.wire.Relay.statement:type_name -> ledgerline.wire.Statement
+	55,  // 96: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
 	3,   // 97: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
-	56,  // 98: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
-	56,  // 99: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
-	56,  // 100: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
-	65,  // 101: ledgerline.wire.Complaint.range:type_name -> ledgerline.wire.RangeRequest
+	55,  // 98: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
+	55,  // 99: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
+	55,  // 100: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
+	64,  // 101: ledgerline.wire.Complaint.range:type_name -> ledgerline.wire.RangeRequest
 	4,   // 102: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
-	56,  // 103: ledgerline.wire.Status.durability:type_name -> ledgerline.wire.Statement
-	62,  // 104: ledgerline.wire.Status.opening:type_name -> ledgerline.wire.Opening
-	61,  // 105: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
-	36,  // 106: ledgerline.wire.Status.replayed:type_name -> ledgerline.wire.Replayed
-	56,  // 107: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
-	65,  // 108: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
-	56,  // 109: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
-	76,  // 110: ledgerline.wire.ClockProbe.headway:type_name -> ledgerline.wire.Headway
-	75,  // 111: ledgerline.wire.Ping.fitness:type_name -> ledgerline.wire.Fitness
-	76,  // 112: ledgerline.wire.Fitness.headway:type_name -> ledgerline.wire.Headway
-	51,  // 113: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
-	51,  // 114: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
-	79,  // 115: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
-	5,   // 116: ledgerline.wire.Membership.step:type_name -> ledgerline.wire.Membership.Step
-	84,  // 117: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
-	23,  // 118: ledgerline.wire.Processes.offers:type_name -> ledgerline.wire.CellLayout
-	45,  // 119: ledgerline.wire.DisposalReport.directives:type_name -> ledgerline.wire.Directive
-	39,  // 120: ledgerline.wire.DisposalReport.durability_proofs:type_name -> ledgerline.wire.Evidence
-	83,  // 121: ledgerline.wire.DisposalReport.reach:type_name -> ledgerline.wire.Reach
-	23,  // 122: ledgerline.wire.DisposalReport.layout:type_name -> ledgerline.wire.CellLayout
-	82,  // 123: ledgerline.wire.DisposalReport.silences:type_name -> ledgerline.wire.Silence
-	28,  // 124: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
-	86,  // 125: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
-	46,  // 126: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
-	14,  // 127: ledgerline.wire.View.callers:type_name -> ledgerline.wire.Callers
-	13,  // 128: ledgerline.wire.View.budget:type_name -> ledgerline.wire.Budget
-	25,  // 129: ledgerline.wire.View.unchecked:type_name -> ledgerline.wire.Unchecked
-	6,   // 130: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
-	84,  // 131: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
-	60,  // 132: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
-	35,  // 133: ledgerline.wire.Member.replay:type_name -> ledgerline.wire.Replay
-	38,  // 134: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
-	42,  // 135: ledgerline.wire.History.eras:type_name -> ledgerline.wire.Era
-	7,   // 136: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
-	51,  // 137: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
-	1,   // 138: ledgerline.wire.Dissent.Check.outcome:type_name -> ledgerline.wire.Dissent.Check.Outcome
-	139, // [139:139] is the sub-list for method output_type
-	139, // [139:139] is the sub-list for method input_type
-	139, // [139:139] is the sub-list for extension type_name
-	139, // [139:139] is the sub-list for extension extendee
-	0,   // [0:139] is the sub-list for field type_name
+	55,  // 103: ledgerline.wire.Status.durability:type_name -> ledgerline.wire.Statement
+	61,  // 104: ledgerline.wire.Status.opening:type_name -> ledgerline.wire.Opening
+	60,  // 105: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
+	35,  // 106: ledgerline.wire.Status.replayed:type_name -> ledgerline.wire.Replayed
+	55,  // 107: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
+	64,  // 108: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
+	55,  // 109: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
+	75,  // 110: ledgerline.wire.ClockProbe.headway:type_name -> ledgerline.wire.Headway
+	74,  // 111: ledgerline.wire.Ping.fitness:type_name -> ledgerline.wire.Fitness
+	75,  // 112: ledgerline.wire.Fitness.headway:type_name -> ledgerline.wire.Headway
+	50,  // 113: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
+	50,  // 114: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
+	78,  // 115: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
+	83,  // 116: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
+	22,  // 117: ledgerline.wire.Processes.offers:type_name -> ledgerline.wire.CellLayout
+	44,  // 118: ledgerline.wire.DisposalReport.directives:type_name -> ledgerline.wire.Directive
+	38,  // 119: ledgerline.wire.DisposalReport.durability_proofs:type_name -> ledgerline.wire.Evidence
+	82,  // 120: ledgerline.wire.DisposalReport.reach:type_name -> ledgerline.wire.Reach
+	22,  // 121: ledgerline.wire.DisposalReport.layout:type_name -> ledgerline.wire.CellLayout
+	81,  // 122: ledgerline.wire.DisposalReport.silences:type_name -> ledgerline.wire.Silence
+	27,  // 123: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
+	85,  // 124: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
+	45,  // 125: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
+	13,  // 126: ledgerline.wire.View.callers:type_name -> ledgerline.wire.Callers
+	12,  // 127: ledgerline.wire.View.budget:type_name -> ledgerline.wire.Budget
+	24,  // 128: ledgerline.wire.View.unchecked:type_name -> ledgerline.wire.Unchecked
+	5,   // 129: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
+	83,  // 130: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
+	59,  // 131: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
+	34,  // 132: ledgerline.wire.Member.replay:type_name -> ledgerline.wire.Replay
+	37,  // 133: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
+	41,  // 134: ledgerline.wire.History.eras:type_name -> ledgerline.wire.Era
+	6,   // 135: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
+	50,  // 136: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
+	1,   // 137: ledgerline.wire.Dissent.Check.outcome:type_name -> ledgerline.wire.Dissent.Check.Outcome
+	138, // [138:138] is the sub-list for method output_type
+	138, // [138:138] is the sub-list for method input_type
+	138, // [138:138] is the sub-list for extension type_name
+	138, // [138:138] is the sub-list for extension extendee
+	0,   // [0:138] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_wire_wire_proto_init() }
@@ -10134,7 +10031,7 @@ func file_internal_core_wire_wire_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_wire_wire_proto_rawDesc), len(file_internal_core_wire_wire_proto_rawDesc)),
-			NumEnums:      8,
+			NumEnums:      7,
 			NumMessages:   87,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -66,6 +66,7 @@ type gateway struct {
 	directory atomic.Pointer[[]string]
 	post      func(func())
 	now       func() time.Duration
+	fail      func(error)
 	health    *health.Server
 	cutOff    atomic.Bool
 	// cellIndex is its own cell's among cells.
@@ -135,7 +136,7 @@ func New(env node.Env, post func(func()), listener net.Listener, setting *Settin
 	if err != nil {
 		return nil, err
 	}
-	g := &gateway{Voter: voter.New(env), id: env.Self().ID, post: post, now: env.Now, health: health.NewServer(), openConns: newOpenConns(), lanes: lanes}
+	g := &gateway{Voter: voter.New(env), id: env.Self().ID, post: post, now: env.Now, fail: env.Fail, health: health.NewServer(), openConns: newOpenConns(), lanes: lanes}
 	g.queue = flow.NewQueue(g, env.Now)
 	g.capacity.most = cmp.Or(setting.MostConnections, mostConnections())
 	g.directory.Store(&setting.Cells)
@@ -200,6 +201,9 @@ func (g *gateway) Receive(from *node.Peer, m *wire.Message) {
 		g.holders.hear(from, n, g.ticks)
 	}
 	if view, history, _ := g.View(); view != nil && view == m.GetView() {
+		if view.Rules != 0 && wire.RulesOf(view) < meta.OldestRules {
+			g.fail(node.CheckRules(wire.RulesOf(view))) // it has no folder that would have told it
+		}
 		if view.Term != former.GetTerm() {
 			g.holders.recalls.Forget()
 		}

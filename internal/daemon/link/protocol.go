@@ -22,11 +22,11 @@ type protocol struct {
 	decode      func(frame []byte, from *node.Peer, to node.Kind) (queued, error)
 }
 
-// protocols are the last release's and this one's, oldest first and without a gap.
-// Versions 1 and 2 came before links could agree on one, and are not spoken.
+// protocols are the last release's and this one's, oldest first and without a gap. Each release
+// has a version of its own, even if its frames are the last one's, so that links can tell releases apart.
 var protocols = []protocol{
-	{version: 3, appendFrame: appendPreviousFrame, decode: decode},
-	{version: 4, appendFrame: appendFrame, decode: decode},
+	{version: 4, appendFrame: appendFrame, decode: decode}, // 0.6.0
+	{version: 5, appendFrame: appendFrame, decode: decode}, // 0.7.0
 }
 
 // Versions returns those that this program speaks.

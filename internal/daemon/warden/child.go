@@ -44,6 +44,7 @@ func (sv *supervisor) spawn(ctx context.Context, cfg *config, p program, previou
 	switch sv.node.Kind {
 	case node.Monitor:
 		first.Cell.Founded = sv.group.founding.past()
+		first.Cell.BroughtForward = sv.group.broughtForward.Load()
 		first.Cell.NotesFounding = sv.group.founding.dir != ""
 		sv.update(func(s *state) { s.lacksPermit = first.Cell.Founded })
 		recoveredAt, err := LastRecovery(sv.group.founding.dir, cfg.cell.Name)
@@ -86,7 +87,7 @@ func (sv *supervisor) spawn(ctx context.Context, cfg *config, p program, previou
 	}
 	c, err := sv.launch(ctx, command, cfg, instance)
 	if err == nil {
-		go sv.instruct(c, input, first, cfg, p)
+		go sv.instruct(c, input, first, cfg)
 	}
 	return c, err
 }
@@ -143,7 +144,7 @@ func (sv *supervisor) mindLauncher(ctx context.Context, c *child, launched <-cha
 
 // instruct gives a node its configuration, and then the addresses of each later
 // layout. A node that does not read them holds up nothing else.
-func (sv *supervisor) instruct(c *child, input io.Writer, first process.Config, cfg *config, p program) {
+func (sv *supervisor) instruct(c *child, input io.Writer, first process.Config, cfg *config) {
 	orders := json.NewEncoder(input)
 	for err := orders.Encode(first); err == nil; err = orders.Encode(cfg.addressesFor(sv.node.ID)) {
 		select {
@@ -152,7 +153,7 @@ func (sv *supervisor) instruct(c *child, input io.Writer, first process.Config, 
 		case <-c.dead:
 			return
 		}
-		if sv.node.Kind == node.Gateway && p.followsDirectory() {
+		if sv.node.Kind == node.Gateway {
 			_ = orders.Encode(process.Directory{Cells: cfg.directory}) // the next write meets the same error
 		}
 	}

@@ -80,7 +80,12 @@ type cellGroup struct {
 	shownView atomic.Pointer[dated[wire.View]]
 	proposed  atomic.Pointer[dated[wire.CellLayout]]
 
+	// broughtForward is set once a monitor has said so.
+	broughtForward atomic.Bool
+
 	// These belong to run.
+	// refusal says why the folders here look too old. No node is started while it is set.
+	refusal     error
 	orders      orders
 	choice      layout.Choice
 	supervisors []*supervisor
@@ -153,6 +158,10 @@ func (g *cellGroup) attend(ctx context.Context) error {
 			if g.choice.Unclaimed && !g.awaitsClaim() {
 				g.follow(ctx, mesh, g.takeOrders(g.orders))
 			}
+			err := g.awaitBroughtForward(ctx)
+			if err != nil {
+				return err
+			}
 			g.review()
 			g.report(mesh)
 		case <-g.changed:
@@ -188,6 +197,9 @@ func (g *cellGroup) follow(ctx context.Context, mesh *link.Mesh, cfg *config) {
 // staff stops the nodes that have left the machine, and starts those that have
 // come. It leaves the data of the former for the operator to remove.
 func (g *cellGroup) staff(ctx context.Context) (err error) {
+	if g.refusal != nil {
+		return nil
+	}
 	cfg := g.config.Load()
 	g.release(func(sv *supervisor) bool { return !slices.Contains(cfg.cell.Nodes, sv.node) })
 	for _, n := range cfg.cell.Nodes {
@@ -247,6 +259,9 @@ func (g *cellGroup) Link(peer *node.Peer, up bool) {
 // Receive implements link.Receiver. A view is one node's word, so it carries no directive for a warden.
 func (g *cellGroup) Receive(from *node.Peer, m *wire.Message) {
 	if report := m.GetDisposalReport(); report != nil {
+		if report.BroughtForward {
+			g.broughtForward.Store(true)
+		}
 		g.hear(from.ID, report)
 		g.hearLayout(from.ID, report)
 		if g.sinceLink[from.ID] == nil {

@@ -111,6 +111,3 @@ func (s state) attestedRules() meta.Rules {
 	}
 	return newest
 }
-
-// followsDirectory is false for the last release, whose gateways restart to learn each other's addresses.
-func (p program) followsDirectory() bool { return p.stamp.Rules.Newest >= meta.Rules6 }

@@ -3,7 +3,6 @@ package warden
 import (
 	"errors"
 	"strconv"
-	"strings"
 	"time"
 
 	"ledgerline/internal/core/node"
@@ -38,10 +37,7 @@ func (sv *supervisor) build(cfg *config) (e build, err error) {
 		// Only the setting counts, so that an executor's arrival restarts none of its neighbours.
 		e.memoryBytes = int64(cfg.cell.ExecutorMemory)
 	case node.Gateway:
-		e.directory = strings.Join(cfg.directory, "\n")
-		if e.program.followsDirectory() {
-			e.directory = strconv.Itoa(len(cfg.directory))
-		}
+		e.directory = strconv.Itoa(len(cfg.directory))
 	}
 	return e, nil
 }

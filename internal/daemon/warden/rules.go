@@ -4,36 +4,53 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"ledgerline/internal/core/executor"
+	"ledgerline/internal/core/monitor"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
+	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/meta"
 )
 
-// refuseOldRules fails, before any node has touched its folder, if the executors here show that their cell
-// follows rules which this release no longer has. One variant could show an old certificate, so it takes two.
-// Where fewer are at hand, each node finds out for itself.
-func (w *Warden) refuseOldRules(ctx context.Context, cfg *config) error {
-	variants := map[string]bool{}
-	var refusal error
-	for _, n := range cfg.cell.Nodes {
-		if n.Kind != node.Executor || n.Machine != cfg.machine.Name {
-			continue
+// vouchPatience is how long a warden whose folders look too old waits for a monitor elsewhere to show that they are only stale.
+const vouchPatience = 10 * time.Second
+
+// outdated returns why this release could not go on from a cell's folders here, or nil. It changes nothing in them.
+// A monitor's log shows most. Where none is at hand, the executors' folders are asked.
+func (w *Warden) outdated(ctx context.Context, cfg *config) (refusal, err error) {
+	for _, n := range cfg.here(node.Monitor) {
+		log := logIn(DataDir(w.dir, cfg.cell.Name, n.ID), cfg.described)
+		switch {
+		case log == nil || log.State.Round == 0:
+		case log.Outdated == nil || wire.RulesOf(log.State) > meta.NewestRules:
+			return nil, nil // a node refuses the work of a later release by itself
+		default:
+			refusal = log.Outdated
 		}
+	}
+	if refusal != nil {
+		return refusal, nil
+	}
+	return w.outdatedByExecutors(ctx, cfg)
+}
+
+// outdatedByExecutors needs two variants, since one could show an old certificate. Where fewer are at hand, each node finds out for itself.
+func (w *Warden) outdatedByExecutors(ctx context.Context, cfg *config) (refusal, err error) {
+	variants := map[string]bool{}
+	for _, n := range cfg.here(node.Executor) {
 		dir := DataDir(w.dir, cfg.cell.Name, n.ID)
 		if keptRulesIn(dir) >= meta.OldestRules { // which spares nearly every start the reading of checkpoints
-			return nil
+			return nil, nil
 		}
 		newest, err := newestProvenIn(ctx, dir, cfg.disposal.Formerly)
-		if err != nil {
-			return err
-		}
-		if wire.RulesOf(newest) >= meta.OldestRules {
-			return nil
+		if err != nil || wire.RulesOf(newest) >= meta.OldestRules {
+			return nil, err
 		}
 		if newest.GetRound() > 0 {
 			refusal = node.CheckRules(wire.RulesOf(newest))
@@ -41,9 +58,40 @@ func (w *Warden) refuseOldRules(ctx context.Context, cfg *config) error {
 		}
 	}
 	if len(variants) < 2 {
+		return nil, nil
+	}
+	return refusal, nil
+}
+
+// here returns this machine's nodes of one kind.
+func (cfg *config) here(kind node.Kind) []cluster.Node {
+	return slices.DeleteFunc(slices.Clone(cfg.cell.Nodes), func(n cluster.Node) bool { return n.Kind != kind || n.Machine != cfg.machine.Name })
+}
+
+// awaitBroughtForward waits for a monitor's word that its cell needs no older rules. Older folders here are then stale copies, which catch up.
+func (g *cellGroup) awaitBroughtForward(ctx context.Context) error {
+	switch {
+	case g.refusal == nil:
+		return nil
+	case g.broughtForward.Load():
+		g.log.Warn("the folders here are from before the cell's upgrade, and will catch up")
+		g.refusal = nil
+		return g.staff(ctx)
+	case time.Since(g.began) > vouchPatience:
+		return fmt.Errorf("%s: %w; if only this machine's disk is that old, start the other machines first", g.name, g.refusal)
+	}
+	return nil
+}
+
+// logIn returns nil for a log that cannot be read, which shows nothing.
+func logIn(dir string, cell node.Cell) *monitor.Log {
+	root, err := os.OpenRoot(dir)
+	if err != nil {
 		return nil
 	}
-	return fmt.Errorf("%s: %w", cfg.cell.Name, refusal)
+	defer root.Close()
+	log, _ := monitor.ReadLog(osdisk.ReadOnly(root), &cell)
+	return log
 }
 
 func keptRulesIn(dir string) meta.Rules {

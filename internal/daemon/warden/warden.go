@@ -22,7 +22,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -162,15 +161,9 @@ func (p Programs) of(n cluster.Node) (string, error) {
 	return exec.LookPath(path)
 }
 
-// executorOf prefers the name that the layout has. A release links each former name to the current
-// one, and going back to a release that knows only the former names replaces just those links.
+// executorOf passes over the links with former names, which only a warden of 0.6.0 needs.
 func (p Programs) executorOf(variant string) string {
-	prefix := filepath.Join(p.ExecutorDir, "ledgerline-executor-")
-	_, err := os.Stat(prefix + variant)
-	if errors.Is(err, fs.ErrNotExist) {
-		return prefix + quorum.CurrentName(variant)
-	}
-	return prefix + variant
+	return filepath.Join(p.ExecutorDir, "ledgerline-executor-"+quorum.CurrentName(variant))
 }
 
 // Run keeps the machine's nodes running until ctx ends, and returns when they
@@ -181,11 +174,17 @@ func (w *Warden) Run(ctx context.Context, layout *cluster.Layout, machine cluste
 	if err := w.refuseOtherSeeds(layout); err != nil {
 		return err
 	}
-	for i := range layout.Cells {
-		err := w.refuseOldRules(ctx, first.configOf(&layout.Cells[i]))
+	refusals := map[string]error{}
+	for i, cell := range layout.Cells {
+		cfg := first.configOf(&layout.Cells[i])
+		refusal, err := w.outdated(ctx, cfg)
 		if err != nil {
 			return err
 		}
+		if refusal != nil && len(cfg.here(node.Monitor)) == len(cfg.described.Monitors) {
+			return fmt.Errorf("%s: %w", cell.Name, refusal) // nobody else could know better
+		}
+		refusals[cell.Name] = refusal
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
@@ -196,6 +195,7 @@ func (w *Warden) Run(ctx context.Context, layout *cluster.Layout, machine cluste
 					continue
 				}
 				g := w.newCellGroup(next, cell.Name, programs, observe)
+				g.refusal = refusals[g.name]
 				w.groups.Store(g.name, g)
 				group.Go(func() error { return g.run(ctx) })
 			}

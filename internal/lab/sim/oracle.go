@@ -281,9 +281,6 @@ func (o *oracle) execute(number uint64, round *wire.Round) {
 			delete(o.deadlines, binary.BigEndian.Uint64(c.Key[1:]))
 		}
 	}
-	for _, call := range o.order(number, round.Reads) {
-		o.attempts[call.Cursor].expected, _ = view.Read(&call, nil, 0, nil)
-	}
 }
 
 // order notes the round that bundles landed in, and returns their calls.

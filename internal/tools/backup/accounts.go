@@ -151,6 +151,23 @@ func (a *accountant) addShared(_ uint64, charge *decoder, stubs []*decoder) {
 	}
 }
 
+// Survey returns the accounts that are wrong in a running cell, as of one checkpoint that is later than the call.
+// A walk through the tree could not, since it would miss whatever moved behind it.
+func (j Job) Survey(ctx context.Context, cell Live) ([]Account, error) {
+	s, err := j.snapshot(ctx, cell)
+	if err != nil {
+		return nil, err
+	}
+	defer s.close()
+	accounts := newAccountant(j.Scratch)
+	defer accounts.close()
+	err = s.each(ctx, "reading", accounts.add)
+	if err != nil {
+		return nil, err
+	}
+	return accounts.wrong(ctx)
+}
+
 // corrections has the true records of a backup's wrong accounts, by keyInCell.
 type corrections map[string][]byte
 

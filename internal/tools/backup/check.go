@@ -54,8 +54,6 @@ type Defaults struct {
 	Directories Inodes `json:"directories,omitzero"`
 	// Files are empty, and have not had their default applied.
 	Files Inodes `json:"files,omitzero"`
-	// OpenDrafts are being written. Rules 6 would lock them as they are.
-	OpenDrafts Inodes `json:"open_drafts,omitzero"`
 }
 
 // Inodes counts some inodes, and describes the first of them.
@@ -127,11 +125,6 @@ func (j Job) CheckLive(ctx context.Context, cells []Live, lost Lost) (reports []
 		}
 		return nil
 	})
-}
-
-// CheckCell checks the tree of one running cell by itself.
-func (j Job) CheckCell(ctx context.Context, cell Live) (Report, error) {
-	return j.checkLiveCell(ctx, cell, func(add visitor) visitor { return add })
 }
 
 // visitor takes records in order.

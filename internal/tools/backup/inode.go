@@ -21,7 +21,7 @@ type dossier struct {
 	stubs, backlinks []meta.Place
 	children         children
 	lengths, values  []largeXattr
-	open, written    bool
+	open             bool
 	isDestroyed      bool
 
 	isSession, hasHandles bool
@@ -96,7 +96,6 @@ func (t *tree) weigh(d *dossier, kind byte, fact *decoder) {
 }
 
 func (t *tree) judgeHandle(d *dossier, access meta.Access, at meta.Place) {
-	d.written = d.written || access&meta.Write != 0
 	if d.table == 0 || d.table == orphanTable {
 		return
 	}
@@ -231,8 +230,6 @@ func (t *tree) noteDefault(d *dossier) {
 		t.Defaults.Directories.add(d.number)
 	case d.anchor.draft == 0:
 		t.Defaults.Files.addFile(d.number, at)
-	case d.written && t.live:
-		t.Defaults.OpenDrafts.addFile(d.number, at)
 	}
 }
 

@@ -334,7 +334,7 @@ func (t *tree) check(ctx context.Context) (Report, error) {
 	t.keep(t.ancestry.climb(ctx, t.noteDeep, func(directory, _ uint64) { t.problem("directory %d is in a cycle, or beneath one", directory) }))
 	t.keep(t.pins.check(ctx, &t.Report))
 	left := &t.Defaults
-	t.keep(t.atlas.findPaths(ctx, t.Deep.Listed, t.Unwatched.Listed, left.Directories.Listed, left.Files.Listed, left.OpenDrafts.Listed))
+	t.keep(t.atlas.findPaths(ctx, t.Deep.Listed, t.Unwatched.Listed, left.Directories.Listed, left.Files.Listed))
 	t.require(t.hasRoot, "the root is missing")
 	t.require(t.hasRootAccount, "the root has no account")
 	t.require(t.base != 0, "the globals are missing or malformed")

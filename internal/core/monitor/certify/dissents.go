@@ -48,9 +48,6 @@ type replayWait struct {
 
 // decideDissents adds to an entry, whose seatings are decided, the dissents that begin, change or end.
 func (c *Certifier) decideDissents(entry *wire.Control) {
-	if !c.state.HasRearguards() {
-		return
-	}
 	// The third vote usually comes before the certificate, and then needs no entry of its own.
 	agreed := c.judge.Agreed(max(c.state.Certified, entry.Certify.GetNumber()))
 	if agreed > c.state.Agreed {

@@ -108,9 +108,8 @@ func (j *Judge) Dispute(gateway string, d *wire.Dispute) {
 	if bytes.Equal(answers[0], answers[1]) || !bytes.Equal(answers[1], answers[2]) {
 		return
 	}
-	read, known := j.votes.isRead(gateway, d.Bundle, d.Round)
-	read = read || len(d.CallsDigest) > 0
-	said := &wire.Dissent{Round: d.Round, Question: question[:], Answer: answers[0], NeedsProof: !read, MayBeRead: read || !known}
+	read := len(d.CallsDigest) > 0
+	said := &wire.Dissent{Round: d.Round, Question: question[:], Answer: answers[0], NeedsProof: !read, MayBeRead: read}
 	j.outvote(fmt.Sprintf("%s saw its reply in round %d contradict %s and %s", gateway, d.Round, d.Ballots[1].Executor, d.Ballots[2].Executor),
 		said, d.Ballots[0], d.Ballots[1:]...)
 }

@@ -56,7 +56,7 @@ func (j *Judge) HeldAt(executor string) (checkpoint uint64, held bool) {
 	s := j.state
 	bases := j.replayBases(executor)
 	switch {
-	case !s.HasRearguards() || s.SeatOf(executor) >= 0:
+	case s.SeatOf(executor) >= 0:
 		return 0, false
 	case s.Frozen(executor):
 		return 0, true

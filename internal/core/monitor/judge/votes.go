@@ -43,8 +43,6 @@ type round struct {
 	costBefore  uint64
 	bytesBefore uint64
 	poll        quorum.Poll[ballot]
-	// reads go with the poll.
-	reads []*wire.Bundle
 }
 
 type ballot struct {
@@ -58,12 +56,10 @@ func newVotes(last uint64) votes {
 }
 
 func (v *votes) open(r *wire.Round, now node.Ticks) {
-	v.rounds = append(v.rounds, round{committedAt: now, costBefore: v.cost, bytesBefore: v.writeBytes, reads: r.Reads})
-	for _, bundles := range [][]*wire.Bundle{r.Reads, r.Writes} {
-		for _, bundle := range bundles {
-			v.cost += uint64(bundle.Cost)
-			v.writeBytes += uint64(len(bundle.Calls)) // a round holds no read's calls
-		}
+	v.rounds = append(v.rounds, round{committedAt: now, costBefore: v.cost, bytesBefore: v.writeBytes})
+	for _, bundle := range r.Writes {
+		v.cost += uint64(bundle.Cost)
+		v.writeBytes += uint64(len(bundle.Calls))
 	}
 }
 
@@ -76,17 +72,8 @@ func (v *votes) prune(slowest uint64) {
 	v.firstPoll = max(v.firstPoll, v.first)
 	for v.firstPoll+maxPolls <= v.settled.number {
 		v.rounds[v.firstPoll-v.first].poll = quorum.Poll[ballot]{}
-		v.rounds[v.firstPoll-v.first].reads = nil
 		v.firstPoll++
 	}
-}
-
-// isRead reports whether a bundle is one of a round's reads, if this leader still knows those.
-func (v *votes) isRead(gateway string, bundle, number uint64) (read, known bool) {
-	if number < v.firstPoll || number-v.first >= uint64(len(v.rounds)) {
-		return false, false
-	}
-	return slices.ContainsFunc(v.rounds[number-v.first].reads, func(b *wire.Bundle) bool { return b.Gateway == gateway && b.Id == bundle }), true
 }
 
 // fallDue ends the allowances that have run out, or that no holder needs any more.

@@ -480,29 +480,15 @@ func (c *cell) raftMoves(m *monitor, try func(string, func(*cell, *monitor))) {
 			next.commit(m)
 		})
 	}
-	propose := func(change Change, due bool) {
-		if !due || c.left.changes == 0 {
-			return
-		}
-		what := proposals[change.Step]
-		if change.Succeeded != Nobody {
-			what = "proposes a succession"
-		}
-		try(what, func(next *cell, m *monitor) {
+	change, due := m.roster().Next(m.gate.Met())
+	if due && c.left.changes > 0 {
+		try("proposes a succession", func(next *cell, m *monitor) {
 			next.left.changes--
 			m.propose(membership, change)
 			next.commit(m)
 		})
 	}
-	propose(m.roster().Next(m.gate.Met()))
-	for absent := Nobody; int(absent) <= c.size; absent++ {
-		if absent != m.id {
-			propose(lastReleasesNext(m.roster(), c.size, absent, m.gate.Met()))
-		}
-	}
 }
-
-var proposals = []string{Promotion: "proposes a promotion", Demotion: "proposes a demotion", marker: "proposes a marker"}
 
 func (c *cell) faults(m *monitor, try func(string, func(*cell, *monitor))) {
 	left := func(c *cell) *uint8 {
@@ -569,9 +555,6 @@ func (c *cell) exchanges(m, peer *monitor, try func(string, func(*cell, *monitor
 	if !m.gate.Heard(peer.id) || m.gate.Asks(peer.id, m.log.last()) && c.gainsByAsking(m, peer) {
 		try("inquires of", (*cell).inquire)
 	}
-	if !m.gate.Settled() && m.hasMarkerFrom(peer.id) {
-		try("takes, as the last release does, the word of", (*cell).inquireOfOne)
-	}
 	// A lost answer differs from one that is never used only if it carries instances.
 	outcomes := []bool{true}
 	if m.starts.Relays() && m.starts.wouldLearn(peer) {
@@ -611,7 +594,7 @@ func (c *cell) inquireOfAll() {
 func (c cell) canElect() bool {
 	if c.moved() {
 		for _, m := range c.all() {
-			if m.instance%100 > 1 || m.roster().Last.Monitor != Nobody {
+			if m.instance%100 > 1 {
 				return true
 			}
 		}

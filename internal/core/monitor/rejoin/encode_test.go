@@ -23,7 +23,7 @@ type naming [MaxMonitors + 1]ID
 
 func (b code) change(c Change, names *naming) code {
 	// One monitor moves at most, and once.
-	return append(b, byte(c.Step), byte(names[c.Monitor])).flag(c.Succeeded != Nobody).flag(c.Generations != Generations{})
+	return b.flag(c.Succeeded != Nobody).flag(c.Generations != Generations{})
 }
 
 func (b code) log(l *log, names *naming) code {

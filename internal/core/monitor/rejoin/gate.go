@@ -56,7 +56,7 @@ func (g *Gate) Met() Generations { return g.met }
 
 // Counts reports whether a peer's votes and acknowledgements count, and it may be sent entries.
 func (g *Gate) Counts(peer ID, roster Roster) bool {
-	return peer != roster.Demoted() && roster.Lists(peer, g.met[peer])
+	return roster.Lists(peer, g.met[peer])
 }
 
 // Listed reports whether this copy is the monitor, by its own log. Otherwise it must not stand.
@@ -215,9 +215,6 @@ const (
 	Superseded
 	// Loss is that a disk is known to have lost what only an absent monitor may still hold.
 	Loss
-	// Demoted is that the majority would need a monitor that the last release demoted. The absent
-	// monitor's log says that it holds every commit, and a peer of that release would later believe it.
-	Demoted
 )
 
 // Hindrance returns what forbids a Waive with the answers that there are.
@@ -233,7 +230,6 @@ func (g *Gate) Hindrance(own Standing) Hindrance {
 			newest = a.Standing
 		}
 	}
-	demoted := newest.Roster.Demoted()
 	switch {
 	case present >= majority(g.monitors) && g.superseded(newest):
 		return Superseded
@@ -243,8 +239,6 @@ func (g *Gate) Hindrance(own Standing) Hindrance {
 		return Minority
 	case g.KnowsOfLoss(own):
 		return Loss
-	case present < g.monitors && (demoted == g.self || g.Heard(demoted) && g.Member(demoted, own)):
-		return Demoted
 	}
 	return NoHindrance
 }

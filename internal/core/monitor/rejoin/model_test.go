@@ -33,12 +33,8 @@ var models = []model{
 	{"three", false, 3, serving, budget{elections: 1, writes: 1, rollbacks: 2, backups: 2}},
 	{"three-with-a-crash", false, 3, serving, budget{elections: 1, writes: 1, rollbacks: 1, crashes: 1, backups: 1}},
 	{"three-with-two-elections", false, 3, serving, budget{elections: 2, rollbacks: 1, backups: 1}},
-	{"three-demoting", false, 3, serving, budget{elections: 1, changes: 2, rollbacks: 1, backups: 1}},
-	{"three-promoting", false, 3, afterDemotion, budget{elections: 1, writes: 1, changes: 1, rollbacks: 1, backups: 1}},
-	{"three-withdrawing", false, 3, duringDemotion, budget{elections: 1, changes: 2, rollbacks: 1}},
 	{"three-new", false, 3, nil, budget{elections: 1, writes: 1, rollbacks: 1, backups: 1}},
 	{"three-admitting", false, 3, serving, budget{elections: 1, writes: 1, rollbacks: 2, admissions: 2}},
-	{"three-admitting-after-a-demotion", false, 3, afterDemotion, budget{elections: 1, rollbacks: 1, crashes: 1, admissions: 2}},
 	{"three-moving", false, 3, duringMove, budget{elections: 1, writes: 1, changes: 1}},
 	{"three-after-a-move", false, 3, afterMove, budget{elections: 1, writes: 1, rollbacks: 1}},
 	{"three-replacing", false, 3, replacing, budget{elections: 1, writes: 1}},
@@ -49,20 +45,11 @@ var models = []model{
 
 	{"deep-three", true, 3, serving, budget{elections: 2, writes: 1, rollbacks: 1, backups: 1}},
 	{"deep-three-with-a-crash", true, 3, serving, budget{elections: 1, writes: 1, rollbacks: 2, crashes: 1, backups: 1}},
-	{"deep-three-demoting", true, 3, serving, budget{elections: 2, changes: 2, rollbacks: 1, backups: 1}},
-	{"deep-three-demoting-with-a-crash", true, 3, serving, budget{elections: 1, changes: 2, rollbacks: 1, crashes: 1, backups: 1}},
-	{"deep-three-demoting-and-promoting", true, 3, serving, budget{elections: 1, writes: 1, changes: 3, rollbacks: 1, backups: 1}},
-	{"deep-three-promoting", true, 3, afterDemotion, budget{elections: 1, writes: 1, changes: 1, rollbacks: 2, backups: 2}},
-	{"deep-three-withdrawing", true, 3, duringDemotion, budget{elections: 1, writes: 1, changes: 2, rollbacks: 1, backups: 1}},
-	{"deep-three-withdrawing-with-two-elections", true, 3, duringDemotion, budget{elections: 2, changes: 2}},
-	{"deep-three-withdrawing-with-a-crash", true, 3, duringDemotion, budget{elections: 1, changes: 1, rollbacks: 1, crashes: 1}},
 	{"deep-three-new", true, 3, nil, budget{elections: 1, writes: 1, rollbacks: 1, crashes: 1, backups: 1}},
-	{"deep-three-admitting-after-a-demotion", true, 3, afterDemotion, budget{elections: 2, rollbacks: 1, crashes: 1, admissions: 2}},
 	{"deep-three-moving", true, 3, moving(3, serving), budget{elections: 2, changes: 1}},
 	{"deep-three-moving-with-two-elections", true, 3, duringMove, budget{elections: 2, changes: 1}},
 	{"deep-three-moving-with-a-write", true, 3, moving(3, serving), budget{elections: 1, writes: 1, changes: 1}},
 	{"deep-three-moving-with-a-rollback", true, 3, beforeMove, budget{elections: 1, rollbacks: 1}},
-	{"deep-three-moving-after-a-demotion", true, 3, moving(3, afterDemotion), budget{elections: 1, changes: 2}},
 	{"deep-four-moving", true, 4, moving(3, serving), budget{elections: 1, changes: 1}},
 	{"deep-three-replacing-with-two-elections", true, 3, replacing, budget{elections: 2}},
 	{"deep-three-after-a-replacement-with-a-crash", true, 3, afterReplacement, budget{elections: 1, writes: 1, crashes: 1}},
@@ -80,28 +67,6 @@ func serving(c *cell, l *monitor) {
 	c.win(l)
 	l.propose(write, Change{})
 	c.replicateToAll(l)
-}
-
-// afterDemotion has the last release demote the monitor after the leader. So the forgetful one is in
-// turn the leader, the demoted one and the third.
-func afterDemotion(c *cell, l *monitor) {
-	serving(c, l)
-	for range 2 {
-		change, _ := lastReleasesNext(l.roster(), c.size, l.id%3+1, l.gate.Met())
-		l.propose(membership, change)
-		c.replicateToAll(l)
-	}
-}
-
-// duringDemotion has the demotion on the disks of the two that count, and the leader not knowing that. So it can
-// be withdrawn behind the back of a follower that holds it, which may later lead and propose a marker.
-func duringDemotion(c *cell, l *monitor) {
-	serving(c, l)
-	demoted := l.id%3 + 1
-	change, _ := lastReleasesNext(l.roster(), c.size, demoted, l.gate.Met())
-	l.propose(membership, change)
-	l.save()
-	c.replicate(l, c.monitors[demoted%3+1], l.log.length, false)
 }
 
 // moving begins as another model does, and then starts a successor beside a monitor.
@@ -255,9 +220,9 @@ func TestModel(t *testing.T) {
 		}
 		t.Run(m.name, func(t *testing.T) {
 			s := &search{seed: maphash.MakeSeed(), sought: regexp.MustCompile(*seek), idle: make(chan struct{}, runtime.GOMAXPROCS(0))}
-			// The monitors that keep their disks are alike, unless one begins demoted or moves.
+			// The monitors that keep their disks are alike, unless one moves.
 			for led := ID(1); led <= 3; led++ {
-				if led == 3 && m.first(led).monitors[led].roster().Demoted() == Nobody && !m.first(led).moved() {
+				if led == 3 && !m.first(led).moved() {
 					break
 				}
 				s.visit(&path{cell: m.first(led), move: move{"begins", led, Nobody}})

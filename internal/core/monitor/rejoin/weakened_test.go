@@ -32,16 +32,11 @@ var weakenings = []struct{ name, file, rule, weaker, model, violation string }{
 	{"any log is fit", "gate.go", "return !last.Before(g.floor)", "return true", "three", lost},
 	{"the peers' terms are ignored", "gate.go", "term = max(term, a.Term)", "", "three-with-two-elections", twoLeaders},
 	{"the floor never falls", "gate.go", "if last.Before(g.floor) {", "if false {", "three-with-a-crash", wedged},
-	{"no marker", "lastrelease_test.go", "change.Step == marker", "change.Step != Promotion", "deep-three-demoting", lost + "|" + twoLeaders},
 	{"the warden ignores the log", "gate.go", " || folder.Last.Before(noted.Last)", "", "three", lost},
 	{"the warden ignores the vote", "gate.go", "!keptVote || ", "!keptVote && false || ", "three-with-two-elections", twoLeaders},
 	{"the warden drops the floor", "gate.go", "g.floor = note.Floor", "", "three", lost},
 	{"an operator's word outweighs a lost disk", "gate.go", "case g.KnowsOfLoss(own):", "case false:", "three-admitting", lost},
-	{"a demotion by the last release is ignored", "gate.go", "peer != roster.Demoted() && ", "", "three-promoting", lost},
-	{"a promotion holds at once", "roster.go", "r.Last.Step == Promotion && !r.Pending", "r.Last.Step == Promotion", "three-promoting", lost},
-	{"a demotion holds once committed", "roster.go", "if r.Last.Step == Promotion && !r.Pending", "if r.Last.Step == Promotion && !r.Pending || r.Last.Step == Demotion && r.Pending", "deep-three-demoting", lost + "|" + twoLeaders},
-	{"a marker is withdrawn", "lastrelease_test.go", "withdraws := r.Last.Step == Demotion", "withdraws := r.Last.Step != Promotion", "three-withdrawing", lost},
-	{"any copy counts", "gate.go", " && roster.Lists(peer, g.met[peer])", "", "three-moving", lost + "|" + twoLeaders},
+	{"any copy counts", "gate.go", "return roster.Lists(peer, g.met[peer])", "return true", "three-moving", lost + "|" + twoLeaders},
 	{"any copy stands", "gate.go", "return roster.Lists(g.self, g.met[g.self])", "return true", "three-moving", lost + "|" + twoLeaders},
 	{"a succession holds at once", "roster.go", " && !(r.Pending && r.Last.Succeeded == monitor)", "", "deep-three-moving-with-two-elections", lost + "|" + twoLeaders},
 	{"an old copy is a witness", "gate.go", "listed && latest == generation", "listed && latest >= generation", "three-after-a-move", lost},
@@ -51,7 +46,6 @@ var weakenings = []struct{ name, file, rule, weaker, model, violation string }{
 	{"five monitors pass on no instances", "starts.go", "return s.monitors == MaxMonitors", "return false", "deep-five", lost + "|" + twoLeaders},
 	{"a peer's start is no news", "starts.go", "news := s.Relays() &&", "news := false &&", "five-after-a-crash", lost + "|" + twoLeaders},
 	{"a peer that has not answered is heard", "cell_test.go", " && m.gate.Heard(from.id)", "", "four", forgotten},
-	{"a demoted monitor is sent entries", "cell_test.go", "if !l.gate.Counts(f.id, l.roster()) {", "if false {", "deep-three-demoting", lost + "|" + twoLeaders},
 }
 
 // TestTheModelCheckFindsEachWeakenedRule lays each edit over the source, so the real one needs

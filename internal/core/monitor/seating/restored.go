@@ -6,7 +6,6 @@ import (
 
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
-	"ledgerline/meta"
 )
 
 // restoration is one that this leader has recorded, and may yet withdraw.
@@ -30,10 +29,7 @@ func (d *draft) noteRestored() {
 		}
 		took := time.Duration(d.state.WallTime-e.WallTime) + node.Tick
 		d.entry.Restorations = append(d.entry.Restorations, &wire.Restoration{Serial: e.Serial, RestoredMs: e.OwedMs + uint32(took.Milliseconds())})
-		// For the upgrade from 95de1ea, whose monitors would take a withdrawal for a time of 0.
-		if wire.RulesOf(d.state) >= meta.Rules6 {
-			d.restorations = append(d.restorations, restoration{serial: e.Serial, countedAt: d.now})
-		}
+		d.restorations = append(d.restorations, restoration{serial: e.Serial, countedAt: d.now})
 	}
 	if d.state.Trusted != "" {
 		d.entry.Trusted = new("")

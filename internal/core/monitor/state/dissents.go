@@ -4,15 +4,11 @@ import (
 	"slices"
 
 	"ledgerline/internal/core/wire"
-	"ledgerline/meta"
 )
 
 // A write that a rotten seat and a liar agree on replaces the record in every store, so no audit finds it.
 // So rounds that the third seat disputed, or never voted on, stay in the state as a dissent until
 // standbys have replayed those rounds (journal/rearguard.md).
-
-// HasRearguards reports whether dissents are recorded and replayed. Monitors that lack rules 6 would forget them.
-func (s *State) HasRearguards() bool { return wire.RulesOf(s) >= meta.Rules6 }
 
 // HistoryIsTied reports whether two variants contradict a history that two have certified.
 func (s *State) HistoryIsTied() bool { return slices.ContainsFunc(s.Dissents, (*wire.Dissent).GetTied) }

@@ -105,6 +105,7 @@ func (s *State) DirectiveOf(executor string) *wire.Directive {
 	return nil
 }
 
+// followRules also follows the migration in the rounds of an older release, so that an upgrade during it can be refused.
 func (s *State) followRules(round *wire.Round) {
 	switches := wire.RulesOf(s) == meta.Rules5 && wire.RulesOf(round) > meta.Rules5
 	s.Migrating = (s.Migrating || switches || round.Unmigrated) && !round.Migrated
@@ -136,7 +137,7 @@ func (s *State) Apply(round *wire.Round, data []byte) {
 
 func (s *State) count(round *wire.Round) {
 	s.Counters.Reads += round.PlacedReads
-	for _, bundle := range round.Reads {
+	for _, bundle := range round.Reads { // a log may reach back to rules 5
 		s.Counters.Reads += uint64(bundle.Count)
 	}
 	for _, bundle := range round.Writes {

@@ -288,6 +288,15 @@ func (c *Cell) Follow(rules meta.Rules) {
 	c.rules = rules
 }
 
+// Restore gives the cell other records, as if it had been upgraded with them. It comes before any client.
+func (c *Cell) Restore(records record.Batch) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	store := model.New()
+	_ = store.Load(records) // the model's never fails
+	c.machine = store.NewMachine(0, 0)
+}
+
 // Skip moves the lease time of the rounds to come on.
 func (c *Cell) Skip(d time.Duration) {
 	c.mu.Lock()

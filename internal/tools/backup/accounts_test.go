@@ -2,21 +2,20 @@ package backup
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/variant"
+	"ledgerline/internal/lab/frozen"
 	"ledgerline/internal/variant/model"
 	"ledgerline/meta"
 )
 
-// madeUnderRules5 returns the state that some writes leave. The first has the number 2, and each the next.
-func madeUnderRules5(t *testing.T, writes ...meta.Request) state {
-	round := &variant.Round{Number: 1, Rules: meta.Rules5, WallTime: 1}
+// madeBy returns the state that some writes leave. The first has the number 2, and each the next.
+func madeBy(t *testing.T, writes ...meta.Request) state {
+	round := &variant.Round{Number: 1, Rules: meta.OldestRules, WallTime: 1}
 	for _, write := range writes {
 		round.Writes = append(round.Writes, meta.Call{Caller: meta.Caller{Name: "root", Admin: true}, Request: write})
 	}
@@ -27,8 +26,12 @@ func madeUnderRules5(t *testing.T, writes ...meta.Request) state {
 			t.Fatalf("%v %s: %v, %v", write.Op, write.Path, err, meta.Code(results.Reply(i)[0]))
 		}
 	}
+	return stateOfRecords(machine.Export())
+}
+
+func stateOfRecords(records record.Batch) state {
 	s := state{}
-	for c := range machine.Export().All() {
+	for c := range records.All() {
 		s[string(c.Key)] = string(c.Value)
 	}
 	return s
@@ -60,7 +63,7 @@ var filledVolume = []meta.Request{
 
 func TestOnlyAWrongAccountIsFound(t *testing.T) {
 	session := uint64(len(filledVolume) + 2)
-	s := madeUnderRules5(t, append(slices.Clone(filledVolume),
+	s := madeBy(t, append(slices.Clone(filledVolume),
 		meta.Request{Op: meta.OpOpenSession, TTL: 1000},
 		meta.Request{Op: meta.OpOpen, Session: session, ID: 1, Path: "v/a/g", Access: meta.Read},
 		meta.Request{Op: meta.OpUnlink, Path: "v/a/g"})...)
@@ -77,7 +80,7 @@ func TestOnlyAWrongAccountIsFound(t *testing.T) {
 }
 
 func TestAnImportCorrectsAFigureThatWrapped(t *testing.T) {
-	s, key := madeUnderRules5(t, filledVolume...), keyOf(accountTable, 2, "")
+	s, key := madeBy(t, filledVolume...), keyOf(accountTable, 2, "")
 	want := s[key]
 	s[key] = string(encoder{}.int(5).int(0).uint(0, 5000))
 	_, restored := importOf(t, testJob(t), []state{s})
@@ -86,47 +89,9 @@ func TestAnImportCorrectsAFigureThatWrapped(t *testing.T) {
 	}
 }
 
-func TestASurveyPinsOnlyWhatMayNeedIt(t *testing.T) {
-	var writes []meta.Request
-	names := map[uint64]string{}
-	file := func(name string, then ...meta.Request) {
-		names[uint64(len(writes)+2)] = name
-		for _, write := range append([]meta.Request{{Op: meta.OpCreate}}, then...) {
-			write.Path = name
-			writes = append(writes, write)
-		}
-	}
-	hold := meta.Request{Op: meta.OpHold, Name: "case"}
-	file("free")
-	file("held", hold)
-	file("linked", meta.Request{Op: meta.OpLink, ToPath: "link"}, hold)
-	file("longest", meta.Request{Op: meta.OpRetain, RetainMode: meta.Compliance, Until: math.MaxInt64})
-	file("shorter", meta.Request{Op: meta.OpRetain, RetainMode: meta.Compliance, Until: math.MaxInt64 / 2})
-	file("over", meta.Request{Op: meta.OpRetain, RetainMode: meta.Governance, Until: 2})
-	s := madeUnderRules5(t, writes...)
-
-	locks := &lockFinder{now: time.Now(), found: testJob(t).Scratch.Sorter()}
-	defer locks.found.Close()
-	for _, key := range slices.Sorted(maps.Keys(s)) {
-		locks.add([]byte(key), []byte(s[key]))
-	}
-	locks.endDirectory()
-	var got []string
-	err := locks.found.Each(func(c record.Change) error {
-		got = append(got, names[keyNumber(c.Key)])
-		return nil
-	})
-	if err != nil || !slices.Equal(got, []string{"linked", "longest"}) {
-		t.Errorf("it would pin %q (%v)", got, err)
-	}
-}
-
 func TestAnImportEndsOnlyTheFeedsThatHadMissedEvents(t *testing.T) {
 	const stale, fresh = 4, 5
-	s := madeUnderRules5(t,
-		meta.Request{Op: meta.OpMkdir, Path: "stale"}, meta.Request{Op: meta.OpMkdir, Path: "fresh"},
-		meta.Request{Op: meta.OpWatch, Path: "stale"}, meta.Request{Op: meta.OpWatch, Path: "fresh"},
-		meta.Request{Op: meta.OpCreate, Path: "stale/f"}, meta.Request{Op: meta.OpCreate, Path: "fresh/f"})
+	s := stateOfRecords(frozen.Records(t, "two-feeds"))
 	s["g"] += numbers(fresh)
 	_, restored := importOf(t, testJob(t), []state{s})
 	after := restored[0]
@@ -142,7 +107,7 @@ func TestAnImportEndsOnlyTheFeedsThatHadMissedEvents(t *testing.T) {
 }
 
 func TestAnImportCorrectsABackupThatWasTakenDuringTheMigration(t *testing.T) {
-	s, key := madeUnderRules5(t, filledVolume...), keyOf(accountTable, 2, "")
+	s, key := madeBy(t, filledVolume...), keyOf(accountTable, 2, "")
 	want := s[key]
 	s[key] = string(encoder{}.int(5).int(0).uint(0, 5000))
 	found, err := testJob(t).correctAccounts(t.Context(), fileUnder(meta.Rules6, []state{s}))
