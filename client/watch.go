@@ -64,16 +64,10 @@ func (c *Client) Watch(ctx context.Context, path string, cursor uint64) (*Watche
 	}
 	w := &Watcher{client: c, dir: reply.Attr.Inode, path: path, cursor: max(cursor, reply.Cursor)}
 	// Next reads by number, so the gateway would not see that the cursor came with a path.
-	byPath := &meta.Request{Op: meta.OpChanges, Path: path, Flags: meta.Follow, Cursor: cursor, Limit: 1}
-	if !byPath.HasAmbiguousCursor() {
-		return w, nil
-	}
-	_, err = c.Do(ctx, byPath)
-	if errors.Is(err, meta.CursorExpired) {
+	byPath := &meta.Request{Op: meta.OpChanges, Path: path, Cursor: cursor}
+	if byPath.HasAmbiguousCursor() {
 		w.refusal = fmt.Errorf("%w: cursor %d is from before the switch to rules 6 and does not say which directory it is of; "+
 			"if the watched directory is still at this path, resume by its inode, %d", meta.CursorExpired, cursor, w.dir)
-	} else if err != nil && !errors.Is(err, meta.Invalid) { // Next explains that one
-		return nil, err
 	}
 	return w, nil
 }

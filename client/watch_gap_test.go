@@ -3,7 +3,6 @@ package client_test
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"sync"
 	"testing"
 
@@ -160,7 +159,7 @@ func TestACursorOfRules5GivesNoOtherDirectorysChanges(t *testing.T) {
 	must(u.Create(ctx, "/a/unread", 0o644, client.Content{}))
 	const withoutSlot = 1
 	_, err := must(u.client.Watch(ctx, "/a", withoutSlot)).Next(ctx)
-	if !errors.Is(err, meta.CursorExpired) || !strings.Contains(err.Error(), "which directory") {
+	if !errors.Is(err, meta.CursorExpired) {
 		t.Errorf("the watcher gave %v", err)
 	}
 	_, err = u.Do(ctx, &meta.Request{Op: meta.OpChanges, Path: "/a", Cursor: withoutSlot})

@@ -208,10 +208,11 @@ func (f *fleet) expectWardensRefuseAllButTheAuthority() {
 	}
 }
 
-func TestADeploymentOfRules5IsUpgradedAndThenAppliedTo(t *testing.T) {
+// Its layout has the variants' former names, and the new programs come without links for those.
+func TestADeploymentOfTheLastReleaseIsUpgradedAndThenAppliedTo(t *testing.T) {
 	f := prepareFleet(t, "gateways = 2\nstandbys = 0\nvariants = [\"pebble\", \"bolt\", \"sqlite\"]")
 	var err error
-	f.from, err = release4()
+	f.from, err = release6()
 	if errors.Is(err, errNoHistory) {
 		t.Skip(err)
 	}
@@ -243,14 +244,6 @@ func TestADeploymentOfRules5IsUpgradedAndThenAppliedTo(t *testing.T) {
 	f.awaitSeatsApart()
 
 	f.settings = strings.Replace(f.settings, "gateways = 2", "gateways = 3", 1)
-	if f.deployCommand("deployment", "--apply").Run() == nil {
-		t.Error("a gateway was added while the cell could still go back to a release that would not serve it")
-	}
-	f.awaitAttested(meta.Rules6)
-	printed, err := exec.Command(f.path("bin", "ledgerline"), "--config", f.path("deployment", "client.toml"), "switch-rules", "6").CombinedOutput()
-	if err != nil {
-		t.Fatalf("%v: %s", err, printed)
-	}
 	f.must(f.deployCommand("deployment", "--apply").Run())
 	f.expectEachGatewayServes()
 }

@@ -19,6 +19,7 @@ import (
 // fixtures are one of each thing that a cell keeps, made by an earlier release's commands and mount.
 type fixtures struct {
 	*witness
+	// from is the release whose commands and mount are used.
 	from  release
 	store string
 	// barred is the configuration of a client whose certificate has been revoked.

@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 
+	"ledgerline/internal/core/quorum"
 	"ledgerline/internal/lab/celltest"
 
 	"github.com/BurntSushi/toml"
@@ -27,10 +28,11 @@ var (
 	stranger         = edited("stranger")
 )
 
-// These are the commits of releases 0.4.0 and 0.5.0, whose cells are upgraded in place.
+// These are the commits of releases 0.4.0, 0.5.0 and 0.6.0. Only a cell of the last is upgraded in place.
 const (
 	release4Commit = "95de1ea83774fe61ee40b2efce56860aaf11c3a8"
 	release5Commit = "5b613b91288b6acfd2c3f3faa0ce9ffdfed929ee"
+	release6Commit = "758365944a50ee6e70b9c70b0c757148eb62b35f"
 )
 
 var errNoHistory = errors.New("this test builds an earlier release, and so needs a clone with its history: git fetch --unshallow")
@@ -46,27 +48,20 @@ func lacksHistory() bool {
 	return string(shallow) == "true\n" && exec.Command("git", "cat-file", "-e", release4Commit).Run() != nil
 }
 
-// release4 and release5 are built from the repository's history.
+// release4, release5 and release6 are built from the repository's history.
 func release4() (string, error) {
-	return buildEarlier("4", release4Commit, func(string) error { return nil }, "./cmd/ledgerline", "./cmd/ledgerline-executor-...")
+	return buildEarlier("4", release4Commit, "./cmd/ledgerline", "./cmd/ledgerline-executor-...")
 }
 
 func release5() (string, error) {
-	return buildEarlier("5", release5Commit, func(string) error { return nil }, "./cmd/ledgerline", "./cmd/ledgerlined", "./cmd/ledgerline-executor-...")
+	return buildEarlier("5", release5Commit, "./cmd/ledgerline", "./cmd/ledgerlined", "./cmd/ledgerline-executor-...")
 }
 
-// release4OnRules4 has only that release's "ledgerline", whose new cells start on rules 4, as those of the release before it did.
-func release4OnRules4() (string, error) {
-	_, err := release4() // whose packages are then in the compiler's cache
-	if err != nil {
-		return "", err
-	}
-	return buildEarlier("4-on-rules-4", release4Commit, func(tree string) error {
-		return exec.Command("sed", "-i", "s/return meta.NewestRules/return meta.Rules4/", filepath.Join(tree, "internal/core/monitor/rules.go")).Run()
-	}, "./cmd/ledgerline")
+func release6() (string, error) {
+	return buildEarlier("6", release6Commit, "./cmd/ledgerline", "./cmd/ledgerlined", "./cmd/ledgerline-executor-...")
 }
 
-func buildEarlier(name, commit string, edit func(tree string) error, packages ...string) (string, error) {
+func buildEarlier(name, commit string, packages ...string) (string, error) {
 	if lacksHistory() {
 		return "", errNoHistory
 	}
@@ -76,7 +71,7 @@ func buildEarlier(name, commit string, edit func(tree string) error, packages ..
 			return nil, fmt.Errorf("unpacking commit %s: %w: %s", commit, err, printed)
 		}
 		// Without -trimpath, the folder's name would keep the compiler from using its cache.
-		return append([]string{"-trimpath", "-buildvcs=false", "-tags", "faults"}, packages...), edit(scratch)
+		return append([]string{"-trimpath", "-buildvcs=false", "-tags", "faults"}, packages...), nil
 	})
 }
 
@@ -194,11 +189,21 @@ func (r *rig) install(from release, names ...string) {
 		r.must(os.Rename(draft, filepath.Join(r.installed, name)))
 	}
 	if whole && slices.Contains(names, executorOf("lsm")) {
-		r.must(exec.Command("../scripts/link-former-names", r.installed).Run())
+		r.must(linkFormerNames(r.installed))
 	}
 }
 
-// programIn follows the documented way back to release 0.4.0, whose "ledgerline" is its own daemon.
+// linkFormerNames does as a release's installer does, for the wardens of 0.6.0 and older.
+func linkFormerNames(dir string) (err error) {
+	for _, former := range formerNames {
+		draft := filepath.Join(dir, "new")
+		err = errors.Join(err, os.Symlink(executorOf(quorum.CurrentName(former)), draft))
+		err = errors.Join(err, os.Rename(draft, filepath.Join(dir, executorOf(former))))
+	}
+	return err
+}
+
+// programIn allows for release 0.4.0, whose "ledgerline" is its own daemon.
 func programIn(dir, name string) string {
 	_, err := os.Stat(filepath.Join(dir, name))
 	if name == "ledgerlined" && errors.Is(err, fs.ErrNotExist) {

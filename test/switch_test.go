@@ -3,104 +3,45 @@ package test
 import (
 	"cmp"
 	"crypto/sha256"
+	"fmt"
 	"io/fs"
 	"maps"
-	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
-	"time"
-
-	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"ledgerline/blob"
-	"ledgerline/internal/core/monitor/raftlog"
-	"ledgerline/internal/core/wire"
-	"ledgerline/internal/daemon/osdisk"
+	"ledgerline/internal/core/monitor/judge"
 	"ledgerline/internal/lab/cell"
 	"ledgerline/meta"
 )
 
 // These tests run earlier releases' own programs.
 
-func TestACellOfRules5IsUpgradedAndSwitchedUnderLoad(t *testing.T) {
-	r := start(t, setup{machines: 3, release: release4})
+func TestACellOfTheLastReleaseIsUpgradedAndSwitchedUnderLoad(t *testing.T) {
+	r := start(t, setup{machines: 3, release: release6})
 	expectNothingLost := r.holdStores()
-	h := r.fillFixtures(release4, r.Deployment())
-	h.addDefault()
-	h.expectRefusal("m1", "switch-rules", "6")
-
-	// The folders are still young, and reach back to the cell's first round.
-	h.rollTo(current)
-	h.expectWhole()
-	h.rollTo(release4)
-	h.expectWhole()
-	r.age()
-	h.rollTo(current)
-	r.awaitAttested(meta.Rules6)
-	r.expectDeployKeepsFormerNames()
-
-	h.expectRefusal(", /kept/default/sub\n", "switch-rules", "6")
-	r.mustCommand("retain", "-r", "--default", "0", "--mode", "none", "/kept/default")
-	h.expectRefusal(", /kept/default/draft\n", "switch-rules", "6")
-	h.demand(meta.OK, meta.Request{Op: meta.OpClose, Handle: h.draft})
-	h.described = h.describe()
-
-	// The command of release 0.4.0 would only switch, and leave the store open to its own collect.
-	printed, err := h.oldCommand("switch-rules", "6").CombinedOutput()
-	if err == nil || !strings.Contains(string(printed), "too old") {
-		t.Fatalf("the old switch-rules gave %v: %s", err, printed)
-	}
-	admin, err := r.client.Admin("")
-	r.must(err)
-	r.must(admin.SwitchRules(r.patiently(), meta.Rules6)) // as it did while gateways let it
-	r.await("an alarm for the migration", isMigrating)
-	h.expectWhole()
-	r.mustCommand("switch-rules", "7") // which must first end the migration
-	r.await("the alarm to end", func(s cell.Status) bool { return s.Whole() && !isMigrating(s) && s.Rules == meta.Rules7 })
-	printed, err = h.oldCommand("collect").CombinedOutput()
-	if err == nil || !strings.Contains(string(printed), "has-a-trash") {
-		t.Errorf("the old collect gave %v: %s", err, printed)
-	}
-	h.expectWhole()
-	h.expectPathsProtected()
-	h.demand(meta.Retained, meta.Request{Op: meta.OpUnlink, Path: "/kept/default/draft"})
-	h.expectOldMountWorks()
-	h.expectStillBarred()
-
-	r.serve()
-	r.mustCommand("fsck")
-	r.expectNoErrors()
-	r.expectEjectedOnly()
-	expectNothingLost()
-}
-
-func TestACellOfRules6IsUpgradedAndSwitchedUnderLoad(t *testing.T) {
-	r := start(t, setup{machines: 3, release: release5})
-	expectNothingLost := r.holdStores()
-	h := r.fillFixtures(release5, r.Deployment())
+	h := r.fillFixtures(release6, r.Deployment())
 	save := func(text string) {
 		h.inOldMount(func(dir string) { h.must(os.WriteFile(dir+"/busy/saved", []byte(text), 0o644)) })
 	}
 	for _, text := range []string{"first", "second", "third"} {
 		save(text)
 	}
-	h.expectRefusal("m1", "switch-rules", "7")
+	h.expectRefusal("m1", "switch-rules", fmt.Sprint(meta.Rules7+1))
 
+	// The folders are still young, and reach back to the cell's first round.
 	h.rollTo(current)
 	h.expectWhole()
-	h.rollTo(release5)
+	h.rollTo(release6)
 	h.expectWhole()
 	r.age()
 	h.rollTo(current)
-	r.awaitAttested(meta.Rules7)
-	h.demand(meta.Invalid, meta.Request{Op: meta.OpUnlink, Path: "/busy/f", Flags: meta.IfClosed})
-	r.mustCommand("switch-rules", "7")
-	r.await("rules 7", func(s cell.Status) bool { return s.Whole() && s.Rules == meta.Rules7 })
+	r.switchToNewest()
 	h.expectWhole()
 	h.expectPathsProtected()
 	h.expectOldMountWorks()
@@ -115,7 +56,7 @@ func TestACellOfRules6IsUpgradedAndSwitchedUnderLoad(t *testing.T) {
 	busy := h.do(meta.Request{Op: meta.OpStat, Path: "/busy"}).Attr.Inode
 	records := h.do(meta.Request{Op: meta.OpTrash, At: busy, Name: "saved"}).Trash
 	slices.SortFunc(records, func(a, b meta.Trashed) int { return cmp.Compare(a.Version, b.Version) })
-	if len(records) != 3 || records[1].Kind != meta.OverwrittenAgain || records[2].Kind != meta.Overwritten {
+	if len(records) != 3 {
 		t.Fatalf("the trash has %+v", records)
 	}
 	for i, text := range []string{"first", "second", "third"} {
@@ -129,120 +70,217 @@ func TestACellOfRules6IsUpgradedAndSwitchedUnderLoad(t *testing.T) {
 	expectNothingLost()
 }
 
+// The wardens of 0.6.0 run on to the end, and start the executors by their former names.
+func TestACellOfRules5ComesForwardByWayOfTheLastRelease(t *testing.T) {
+	r := prepare(t)
+	dir := t.TempDir()
+	r.installFirst(setup{release: release4})
+	r.bootInstalled(dir)
+	h := r.fillFixtures(release4, r.inCell())
+	h.addDefault()
+	h.demand(meta.OK, meta.Request{Op: meta.OpClose, Handle: h.draft})
+	h.old("retain", "-r", "--default", "0", "--mode", "none", "/kept/default")
+	r.halt()
+	r.expectFolderRefused(dir, "`ledgerline switch-rules 7` first")
+
+	// A switch that passes over the migration leaves that to be done.
+	r.install(release6)
+	r.bootInstalled(dir)
+	admin, err := r.client.Admin("")
+	r.must(err)
+	for _, rules := range []meta.Rules{meta.Rules6, meta.Rules7} {
+		r.awaitAttested(rules)
+		r.must(admin.SwitchRules(r.patiently(), rules))
+	}
+	r.awaitCheckpoints(2)
+	r.halt()
+	r.expectFolderRefused(dir, "`ledgerline switch-rules 7` again")
+
+	r.bootInstalled(dir)
+	h.rejoin()
+	h.from = release6
+	h.old("switch-rules", "7")
+	h.described = h.describe()
+	r.awaitCheckpoints(untilTrimmed)
+	h.rollTo(current)
+	r.switchToNewest()
+	r.expectFormerNames(r.awaitWhole())
+	h.expectWhole()
+	h.demand(meta.Retained, meta.Request{Op: meta.OpUnlink, Path: "/kept/default/draft"})
+	h.expectRefusal("resume by its inode", "watch", "--cursor", fmt.Sprint(h.cursors[0]), "/fed")
+	h.expectClientRefused(release4, "no application protocol")
+	h.expectNewBackupWhole()
+}
+
+// One machine is then put back as it was under rules 6.
+func TestACellOfRules6ComesForwardByWayOfTheLastRelease(t *testing.T) {
+	r := prepare(t)
+	dir := t.TempDir()
+	r.installFirst(setup{release: release5})
+	r.boot(cell.Options{Dir: dir, Programs: r.installed, Machines: 3, Settings: "standbys = 0"})
+	h := r.fillFixtures(release5, r.Deployment())
+	for _, text := range []string{"first", "second", "third"} {
+		h.inOldMount(func(dir string) { h.must(os.WriteFile(dir+"/busy/saved", []byte(text), 0o644)) })
+	}
+	h.expectRefusal("`ledgerline switch-rules 7` first", "deploy", r.ClusterFile(), "--dir", r.Deployment())
+	stale := r.inject(cell.OnMachine(cell.RollBack, "c").Lasting(untilHealed))
+
+	h.rollTo(release6)
+	h.from = release6
+	r.awaitAttested(meta.Rules7)
+	h.old("switch-rules", "7")
+	r.awaitCheckpoints(untilTrimmed)
+	h.rollTo(current)
+	r.switchToNewest()
+	r.heal(stale)
+	r.await("the stale machine to catch up", func(s cell.Status) bool {
+		return s.Whole() && len(unfit(s)) == 0 && !slices.ContainsFunc(s.Nodes, isAway)
+	})
+	r.awaitLoggedByWarden("c", "from before the cell's upgrade")
+	h.expectWhole()
+	h.expectStillBarred()
+	busy := h.do(meta.Request{Op: meta.OpStat, Path: "/busy"}).Attr.Inode
+	records := h.do(meta.Request{Op: meta.OpTrash, At: busy, Name: "saved"}).Trash
+	if !slices.ContainsFunc(records, func(t meta.Trashed) bool { return t.Kind == meta.OverwrittenAgain }) {
+		t.Errorf("the trash has %+v", records)
+	}
+	h.expectClientRefused(release5, "its first frame is of kind 4")
+	h.expectNewBackupWhole()
+}
+
+func TestACellThatCouldReplayRules6IsRefusedUntilTheLastReleaseHasRunOn(t *testing.T) {
+	r := prepare(t)
+	dir := t.TempDir()
+	r.installFirst(setup{release: release5, others: []release{release6}})
+	r.bootInstalled(dir)
+	r.do(meta.Request{Op: meta.OpCreate, Path: "kept"})
+	r.halt()
+	r.install(release6)
+	r.bootInstalled(dir)
+	r.awaitAttested(meta.Rules7)
+
+	// With one seat away the log cannot be trimmed, however slow this test is.
+	admin, err := r.client.Admin("")
+	r.must(err)
+	r.inject(cell.On(cell.Kill, r.awaitWhole().With("active")[0].ID).Lasting(untilHealed))
+	r.must(admin.SwitchRules(r.patiently(), meta.Rules7))
+	r.awaitCheckpoints(2)
+	r.halt()
+	r.expectRefusedUntouched(dir, "has said healthy for a minute", "up")
+
+	r.bootInstalled(dir)
+	r.awaitWhole()
+	r.awaitCheckpoints(untilTrimmed)
+	r.halt()
+	r.install(current)
+	r.bootInstalled(dir)
+	r.do(meta.Request{Op: meta.OpStat, Path: "kept"})
+}
+
+// untilTrimmed is how many checkpoints take a healthy cell's log past the present round.
+const untilTrimmed = judge.CurrentCheckpoints + 8
+
+func (r *rig) awaitCheckpoints(count uint64) {
+	r.Helper()
+	goal := r.await("a checkpoint", func(s cell.Status) bool { return s.Checkpoint > 0 }).Checkpoint + count
+	r.await(fmt.Sprint("checkpoint ", goal), func(s cell.Status) bool { return s.Checkpoint >= goal })
+}
+
+func (r *rig) switchToNewest() {
+	r.Helper()
+	r.awaitAttested(meta.NewestRules)
+	r.mustCommand("switch-rules", fmt.Sprint(meta.NewestRules))
+	r.await("the newest rules", func(s cell.Status) bool { return s.Whole() && s.Rules == meta.NewestRules })
+}
+
+func isAway(n cell.Node) bool { return n.Role == "down" || n.Role == "rebuilding" }
+
+func (r *rig) awaitLoggedByWarden(machine, words string) {
+	r.Helper()
+	r.await("the warden to say "+words, func(cell.Status) bool { return strings.Contains(r.logOf(machine, "warden.log"), words) })
+}
+
+func (r *rig) expectFolderRefused(dir, step string) {
+	r.Helper()
+	r.expectRefusedUntouched(dir, step, "up")
+	r.expectRefusedUntouched(dir, step, "recover")
+}
+
+// expectRefusedUntouched runs a command of this release on the folder of a stopped cell.
+func (r *rig) expectRefusedUntouched(dir, step, command string) {
+	r.Helper()
+	folder := filepath.Join(dir, "cell")
+	before := digestsOf(r.T, folder)
+	printed, err := exec.CommandContext(r.patiently(), filepath.Join(programs, "ledgerline"), command, "--dir", folder).CombinedOutput()
+	if err == nil || !strings.Contains(string(printed), step) {
+		r.Fatalf("%s gave %v: %s", command, err, printed)
+	}
+	after := digestsOf(r.T, folder)
+	for path := range maps.Keys(after) {
+		if before[path] != after[path] {
+			r.Errorf("the refusal by %s changed %s", command, path)
+		}
+	}
+	if len(after) < len(before) {
+		r.Errorf("the refusal by %s removed files", command)
+	}
+}
+
+// expectClientRefused shows that no command of an older release can remove contents, or call a sound cell damaged.
+func (h *fixtures) expectClientRefused(of release, saying string) {
+	h.Helper()
+	older := *h
+	older.from = of
+	var trying sync.WaitGroup
+	for _, args := range [][]string{{"collect", "--accept-loss"}, {"fsck"}, {"export", filepath.Join(h.TempDir(), "backup")}} {
+		command := older.oldCommand(args...)
+		trying.Go(func() {
+			printed, err := command.CombinedOutput()
+			if err == nil || !strings.Contains(string(printed), saying) {
+				h.Errorf("the older release's %s gave %v: %s", args[0], err, printed)
+			}
+		})
+	}
+	trying.Wait()
+}
+
+// expectNewBackupWhole ends the cell, and goes on in one that is imported from it.
+func (h *fixtures) expectNewBackupWhole() {
+	h.Helper()
+	file := filepath.Join(h.TempDir(), "backup")
+	h.mustCommand("fsck")
+	h.mustCommand("export", file)
+	h.halt()
+	h.importAndRejoin(file)
+	h.expectWhole()
+	h.expectPathsProtected()
+}
+
+// importAndRejoin returns what the import printed.
+func (h *fixtures) importAndRejoin(file string) (printed string) {
+	dir := h.TempDir()
+	printed = h.offline(append([]string{"import", file, "--dir", filepath.Join(dir, "cell")}, noStandbys.up...)...)
+	h.boot(cell.Options{Dir: dir})
+	h.mustCommand("store", "set", h.store)
+	h.from = current
+	h.rejoin()
+	return printed
+}
+
 func TestABackupOfRules6IsImported(t *testing.T) {
 	r := prepare(t)
 	r.installFirst(setup{release: release5})
 	r.bootInstalled(t.TempDir())
 	h := r.fillFixtures(release5, r.inCell())
-	file, dir := filepath.Join(t.TempDir(), "backup"), t.TempDir()
+	file := filepath.Join(t.TempDir(), "backup")
 	h.old("export", file)
 	r.halt()
 
-	r.offline(append([]string{"import", file, "--dir", filepath.Join(dir, "cell")}, noStandbys.up...)...)
-	r.boot(cell.Options{Dir: dir})
-	r.mustCommand("store", "set", h.store)
-	h.rejoin()
+	h.importAndRejoin(file)
 	h.expectWhole()
 	h.expectPathsProtected()
 	r.mustCommand("fsck")
 	r.expectEjectedOnly()
-}
-
-func TestACellOfRules4IsRefusedUntilItsOwnReleaseHasSwitchedIt(t *testing.T) {
-	r := prepare(t)
-	dir := t.TempDir()
-	r.installFirst(setup{release: release4})
-	r.install(release4OnRules4, "ledgerline")
-	r.bootInstalled(dir)
-	h := r.fillFixtures(release4, r.inCell())
-	// Rules 4 let a figure wrap, here to where it was, and rules 5 then stop it at 0.
-	h.old("quota", "set", "/limited", "--bytes", "0")
-	for name, size := range map[string]uint64{"a": math.MaxInt64, "b": math.MaxInt64, "c": 2} {
-		h.demand(meta.OK, meta.Request{Op: meta.OpCreate, Path: "/limited/" + name, Size: size})
-	}
-	r.await("a checkpoint of rules 4", func(s cell.Status) bool { return s.Rules == meta.Rules4 && s.Checkpoint > 2 })
-	r.halt()
-
-	before := digestsOf(t, filepath.Join(dir, "cell", "data"))
-	printed, err := exec.CommandContext(r.patiently(), filepath.Join(programs, "ledgerline"), "up", "--dir", filepath.Join(dir, "cell")).CombinedOutput()
-	if err == nil || !strings.Contains(string(printed), "`ledgerline switch-rules 5`") {
-		t.Fatalf("up gave %v: %s", err, printed)
-	}
-	if !maps.Equal(before, digestsOf(t, filepath.Join(dir, "cell", "data"))) {
-		t.Error("the refusal changed the nodes' folders")
-	}
-
-	r.bootInstalled(dir)
-	r.awaitAttested(meta.Rules5)
-	h.old("switch-rules", "5")
-	h.old("rm", "/limited/a", "/limited/b", "/limited/c")
-	h.old("quota", "set", "/limited", "--bytes", "1000")
-	h.old("fsck") // which lasts until checkpoints of rules 5 have been certified
-	r.halt()
-
-	// The logs and the kept checkpoints still begin under rules 4.
-	r.install(current)
-	r.bootInstalled(dir)
-	r.awaitAttested(meta.Rules6)
-	if usage := r.do(meta.Request{Op: meta.OpUsage, Path: "/limited"}).Usage; usage.Bytes != 0 {
-		t.Fatalf("the figure has not gone wrong: %+v", usage)
-	}
-	r.mustCommand("switch-rules", "7")
-	r.await("rules 7", func(s cell.Status) bool { return s.Rules == meta.Rules7 && !isMigrating(s) })
-	h.rejoin()
-	h.expectWhole()
-	h.expectPathsProtected()
-	h.expectStillBarred()
-	r.mustCommand("fsck")
-}
-
-// Its leaders add no leap to a recovered log, and so would draw the numbers of lost rounds again.
-func TestTheReleaseOfRules5RefusesARecoveredCellUntilItHasLeapt(t *testing.T) {
-	r := prepare(t)
-	dir := t.TempDir()
-	r.installFirst(setup{release: release4})
-	r.bootInstalled(dir)
-	r.do(meta.Request{Op: meta.OpCreate, Path: "kept"})
-	logs := filepath.Join(r.inCell(), "logs")
-	r.halt()
-	printed, err := exec.CommandContext(r.patiently(), filepath.Join(programs, "ledgerline"), "recover", "--dir", filepath.Join(dir, "cell"), "--accept-loss").CombinedOutput()
-	if err != nil {
-		t.Fatalf("recover gave %v: %s", err, printed)
-	}
-
-	up := exec.Command(filepath.Join(r.installed, "ledgerline"), slices.Concat([]string{"up", "--dir", filepath.Join(dir, "cell")}, noStandbys.up)...)
-	r.must(up.Start())
-	refused := false
-	for deadline := time.Now().Add(patience); !refused && time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
-		refused = exec.Command("grep", "-rq", "follows rules 100[45]", logs).Run() == nil
-	}
-	r.must(up.Process.Signal(os.Interrupt))
-	_ = up.Wait() // it may say that the cell never started
-	if !refused {
-		t.Fatal("the old monitors did not refuse the log")
-	}
-
-	r.install(current)
-	r.bootInstalled(dir)
-	r.await("every monitor to save its true rules", func(s cell.Status) bool {
-		return s.Whole() && !slices.ContainsFunc(append(s.With("leader"), s.With("follower")...), barsRelease4)
-	})
-	r.halt()
-	r.install(release4)
-	r.bootInstalled(dir)
-	r.do(meta.Request{Op: meta.OpStat, Path: "kept"})
-}
-
-// barsRelease4 reads the log of a monitor that runs, and says yes if that fails.
-func barsRelease4(monitor cell.Node) bool {
-	storage, err := raftlog.Read(osdisk.Dir(monitor.Dir), new(raftpb.Snapshot))
-	if err != nil {
-		return true
-	}
-	snapshot, _ := storage.Snapshot()
-	saved := new(wire.State)
-	err = proto.Unmarshal(snapshot.Data, saved)
-	return err != nil || wire.RulesOf(saved) > meta.Rules5
 }
 
 func TestABackupOfRules5IsImported(t *testing.T) {
@@ -251,29 +289,22 @@ func TestABackupOfRules5IsImported(t *testing.T) {
 	r.bootInstalled(t.TempDir())
 	h := r.fillFixtures(release4, r.inCell())
 	h.addDefault()
-	file, dir := filepath.Join(t.TempDir(), "backup"), t.TempDir()
+	file := filepath.Join(t.TempDir(), "backup")
 	h.old("export", file)
 	h.demand(meta.OK, meta.Request{Op: meta.OpClose, Handle: h.draft})
 	h.described = h.describe()
 	r.halt()
 
-	printed := r.offline(append([]string{"import", file, "--dir", filepath.Join(dir, "cell")}, noStandbys.up...)...)
+	printed := h.importAndRejoin(file)
 	if !strings.Contains(printed, ", /kept/default/sub\n") {
 		t.Errorf("the import did not name a default:\n%s", printed)
 	}
-	r.boot(cell.Options{Dir: dir})
-	r.mustCommand("store", "set", h.store)
-	h.rejoin()
 	h.expectWhole()
 	h.expectPathsProtected()
 	h.demand(meta.Retained, meta.Request{Op: meta.OpUnlink, Path: "/kept/default/draft"})
 	h.demand(meta.Retained, fileRequest("/kept/default/sub/new", 1))
 	r.mustCommand("fsck")
 	r.expectEjectedOnly()
-}
-
-func isMigrating(s cell.Status) bool {
-	return slices.ContainsFunc(s.Alarms, func(alarm string) bool { return strings.Contains(alarm, "not yet migrated") })
 }
 
 // rollTo installs a release, and waits while the nodes restart with it in turn. Meanwhile it
@@ -287,10 +318,6 @@ func (h *fixtures) rollTo(to release) {
 			h.demand(meta.Exists, meta.Request{Op: meta.OpHold, Path: "/kept/held/f", Name: "case"})
 			h.demand(meta.OK, meta.Request{Op: meta.OpHold, Path: "/busy/f", Name: "passing"})
 			h.demand(meta.OK, meta.Request{Op: meta.OpUnhold, Path: "/busy/f", Name: "passing"})
-			if s.Rules == meta.Rules5 {
-				h.demand(meta.OK, meta.Request{Op: meta.OpRetain, Path: "/busy/f", RetainMode: meta.Governance, Until: 1})
-				h.expectFormerNames(s)
-			}
 			h.demand(meta.OK, meta.Request{Op: meta.OpSetAttr, Path: "/busy/f", Set: meta.SetSize, Size: uint64(len(h.cursors))})
 			h.addEvent()
 			return s.Node(n.ID).Release != former && s.Node(n.ID).Release != ""

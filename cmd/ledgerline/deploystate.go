@@ -54,7 +54,7 @@ func stateOf(ctx context.Context, folder deploy.Folder, written *cluster.Layout,
 	}
 }
 
-// askGateway stands in for the wardens if none answers, as none of release 0.4.0 does.
+// askGateway stands in for the wardens if none answers.
 func (s *clusterState) askGateway(ctx context.Context, folder deploy.Folder) error {
 	status, err := statusOfFolder(ctx, folder)
 	if err != nil {
@@ -62,6 +62,10 @@ func (s *clusterState) askGateway(ctx context.Context, folder deploy.Folder) err
 			"Keep %s, and start the wardens. The status failed: %w", folder, err)
 	}
 	for _, seen := range status.Cells {
+		err = deploy.CheckRules(seen.Name, seen.Rules)
+		if err != nil {
+			return err
+		}
 		c := s.layout.Cell(seen.Name)
 		if c != nil && !seen.Stale {
 			s.health[c.Name] = healthIn(seen, c)

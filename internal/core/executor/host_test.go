@@ -200,7 +200,8 @@ func TestARoundThatDidAnythingIsDurableBeforeAWordOfItIsSent(t *testing.T) {
 			for range rounds {
 				r.execute(results)
 			}
-			if words != 2*rounds {
+			const vote = 1
+			if words != rounds*(vote+min(len(results.Ends), 1)) {
 				t.Errorf("%d rounds brought %d messages of replies and votes", rounds, words)
 			}
 		})

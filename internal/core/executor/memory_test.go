@@ -14,7 +14,7 @@ import (
 )
 
 // newListings is a host that is about to be sent some rounds with the longest listings after each, while one kind of its workers stands still.
-func newListings(t *testing.T, rounds uint64, stalled string) *scramble {
+func newListings(t *testing.T, rounds uint64, stalled string, withWrites bool) *scramble {
 	s := newScramble(t, 0, 0, 0)
 	for s.work() {
 	}
@@ -25,7 +25,11 @@ func newListings(t *testing.T, rounds uint64, stalled string) *scramble {
 		count := meta.RoundWeight / request.Weight()
 		calls := slices.Repeat(wire.AppendItem(nil, request.Append(new(meta.Caller).Append(nil))), int(count))
 		bundle := &wire.Bundle{Gateway: "g1", Id: readsID, Reads: true, Calls: calls, Count: uint32(count), Cost: uint32(count * request.Weight())}
-		encoded, err := proto.Marshal(&wire.Round{Rules: uint32(meta.OldestRules), Writes: []*wire.Bundle{s.newBundle(writesID, meta.OpUnlink, pathFor(number), 1)}})
+		round := &wire.Round{Rules: uint32(meta.OldestRules)}
+		if withWrites {
+			round.Writes = []*wire.Bundle{s.newBundle(writesID, meta.OpUnlink, pathFor(number), 1)}
+		}
+		encoded, err := proto.Marshal(round)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -54,7 +58,7 @@ func (s *scramble) expectAllAnswered() {
 
 // A plan for such a listing has held a quarter of a megabyte.
 func TestASeatThatLagsPreparesFewListings(t *testing.T) {
-	s := newListings(t, 300, "read")
+	s := newListings(t, 300, "read", false)
 	s.drain()
 	if s.machine.mostCalls > 512 {
 		t.Errorf("it had %d listings prepared at once", s.machine.mostCalls)
@@ -78,7 +82,7 @@ func (m *wordy) Apply(round *variant.Round, plan variant.Plan, now time.Duration
 }
 
 func TestASeatWithASlowJournalHoldsFewReplies(t *testing.T) {
-	s := newListings(t, 200, "journal")
+	s := newListings(t, 200, "journal", true)
 	seat := s.host.(*Host).seat
 	machine := &wordy{Machine: seat.machine, page: make([]byte, 1<<20)}
 	seat.machine = machine

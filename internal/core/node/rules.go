@@ -42,11 +42,3 @@ func CheckRecords(rules meta.Rules) error {
 	}
 	return nil
 }
-
-// CheckLatest is CheckRules for the latest round that a node's folder knows of. Before round 1 a cell follows no rules.
-func CheckLatest(round uint64, rules meta.Rules) error {
-	if round == 0 {
-		return CheckRecords(rules)
-	}
-	return CheckRules(rules)
-}

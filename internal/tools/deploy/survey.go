@@ -18,6 +18,7 @@ import (
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/orders"
 	"ledgerline/internal/daemon/pki"
+	"ledgerline/meta"
 )
 
 const (
@@ -51,6 +52,12 @@ func (f Folder) Survey(ctx context.Context, layout *cluster.Layout) (*Survey, er
 		requests[m.Name] = new(orders.Request)
 	}
 	s.ask(ctx, requests)
+	for _, c := range layout.Cells {
+		err = CheckRules(c.Name, meta.Rules(s.view(c.Name).GetRules()))
+		if err != nil {
+			return nil, err
+		}
+	}
 	return s, nil
 }
 

@@ -14,6 +14,7 @@ import (
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/pki"
+	"ledgerline/meta"
 )
 
 // Choices are the operator's.
@@ -78,7 +79,40 @@ func Decide(cell *cluster.Cell, trust pki.Trust, gathered []*Gathered, choices C
 	p.bridgeGap(p.avoidLoneCheckpoints(certificates))
 	p.takeRevocations()
 	p.findSeats()
+	err = p.checkRules()
+	if err != nil {
+		return nil, fmt.Errorf("%w; that release must also recover it", err)
+	}
 	return p, nil
+}
+
+// checkRules refuses a history that this release could not go on from. The new log begins at its last certificate.
+func (p *Plan) checkRules() error {
+	if p.fork != nil {
+		return nil // the operator has yet to choose one
+	}
+	var rules []meta.Rules
+	if count := len(p.history.certificates); count > 0 && p.history.certificates[count-1].Round > 0 {
+		rules = append(rules, wire.RulesOf(p.history.certificates[count-1]))
+	}
+	for _, entry := range p.history.replayed() {
+		round := new(wire.Round)
+		_ = proto.Unmarshal(entry.Round, round) // it was committed
+		rules = append(rules, wire.RulesOf(round))
+	}
+	if rules == nil {
+		return nil
+	}
+	err := node.CheckRules(slices.Max(rules))
+	switch {
+	case err != nil:
+		return err
+	case p.kept.GetMigrating():
+		return node.ErrMigrating
+	case slices.Min(rules) < meta.OldestRules:
+		return node.ErrJustSwitched
+	}
+	return nil
 }
 
 func (p *Plan) traceHistory(certificates []held[*wire.Certificate]) {
@@ -393,10 +427,6 @@ func (p *Plan) Log(now time.Time) (*Log, error) {
 	}
 	end, _ := p.history.end()
 	first := state.Recovered(kept, p.history.certificates, end, recoveredAt)
-	err := node.CheckLatest(first.Round, wire.RulesOf(first))
-	if err != nil {
-		return nil, err
-	}
 	first.Revoked = p.revoked
 	if p.isLossless() {
 		first.LosslessRecovery = recoveredAt
