@@ -166,7 +166,7 @@ func TestACellThatCouldReplayRules6IsRefusedUntilTheLastReleaseHasRunOn(t *testi
 	r.must(admin.SwitchRules(r.patiently(), meta.Rules7))
 	r.awaitCheckpoints(2)
 	r.halt()
-	r.expectRefusedUntouched(dir, "has said healthy for a minute", "up")
+	r.expectRefusedUntouched(filepath.Join(dir, "cell"), "has said healthy for a minute", "up", "--dir", filepath.Join(dir, "cell"))
 
 	r.bootInstalled(dir)
 	r.awaitWhole()
@@ -202,18 +202,20 @@ func (r *rig) awaitLoggedByWarden(machine, words string) {
 
 func (r *rig) expectFolderRefused(dir, step string) {
 	r.Helper()
-	r.expectRefusedUntouched(dir, step, "up")
-	r.expectRefusedUntouched(dir, step, "recover")
+	folder := filepath.Join(dir, "cell")
+	for _, command := range []string{"up", "recover"} {
+		r.expectRefusedUntouched(folder, step, command, "--dir", folder)
+	}
 }
 
 // expectRefusedUntouched runs a command of this release on the folder of a stopped cell.
-func (r *rig) expectRefusedUntouched(dir, step, command string) {
+func (r *rig) expectRefusedUntouched(folder, step string, args ...string) {
 	r.Helper()
-	folder := filepath.Join(dir, "cell")
+	command := args[0]
 	before := digestsOf(r.T, folder)
-	printed, err := exec.CommandContext(r.patiently(), filepath.Join(programs, "ledgerline"), command, "--dir", folder).CombinedOutput()
+	printed, err := exec.CommandContext(r.patiently(), filepath.Join(programs, "ledgerline"), args...).CombinedOutput()
 	if err == nil || !strings.Contains(string(printed), step) {
-		r.Fatalf("%s gave %v: %s", command, err, printed)
+		r.Errorf("%s gave %v: %s", command, err, printed)
 	}
 	after := digestsOf(r.T, folder)
 	for path := range maps.Keys(after) {
@@ -267,14 +269,21 @@ func (h *fixtures) importAndRejoin(file string) (printed string) {
 	return printed
 }
 
+// Meanwhile a warden of this release refuses the stopped cell, once no other machine has vouched for it.
 func TestABackupOfRules6IsImported(t *testing.T) {
 	r := prepare(t)
 	r.installFirst(setup{release: release5})
-	r.bootInstalled(t.TempDir())
-	h := r.fillFixtures(release5, r.inCell())
+	r.boot(cell.Options{Dir: t.TempDir(), Programs: r.installed, Machines: 3, Settings: "standbys = 0"})
+	h := r.fillFixtures(release5, r.Deployment())
+	machine, data := filepath.Join(r.Deployment(), "machines", "a"), r.Folder("a")
 	file := filepath.Join(t.TempDir(), "backup")
 	h.old("export", file)
 	r.halt()
+	var refusing sync.WaitGroup
+	defer refusing.Wait()
+	refusing.Go(func() {
+		r.expectRefusedUntouched(filepath.Join(data, "data"), "`ledgerline switch-rules 7` first", "warden", "--machine", machine, "--data", data)
+	})
 
 	h.importAndRejoin(file)
 	h.expectWhole()

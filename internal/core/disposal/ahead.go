@@ -31,7 +31,7 @@ func (r Reports) Lack(cell *Cell, executor string, newest *wire.Certificate) boo
 func lacks(report *wire.DisposalReport, executor string, c *wire.Certificate) bool {
 	reach := report.Reach
 	if reach == nil {
-		return false // a monitor of the last release does not say
+		return false
 	}
 	if c.Number > reach.Certified {
 		return true

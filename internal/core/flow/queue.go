@@ -67,7 +67,7 @@ type Queue[Call any] struct {
 	clock  func() time.Duration
 	flight
 	Company
-	// budget is nil before the first view, and under a leader of the last release, which bounds the load by itself.
+	// budget is nil before the first view.
 	budget *wire.Budget
 	term   uint64
 	// part is the weight that may be in flight, and includes stretch.

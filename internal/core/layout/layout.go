@@ -26,7 +26,7 @@ type Choice struct {
 
 // InForce returns the layout to run.
 func (c *Choice) InForce() *wire.CellLayout {
-	// `up` and the last release's `deploy` sign nothing, so no cell commits their layouts.
+	// `up` and the `deploy` of 0.4.0 sign nothing, so no cell commits their layouts.
 	if c.Committed == nil || c.Folder.Signature == nil && c.Folder.Serial >= c.Committed.Serial {
 		return c.Folder
 	}

@@ -25,7 +25,7 @@ func (l *leader) countCells() {
 	}
 	cells := slices.Min(told)
 	if l.cells == 0 {
-		cells = slices.Max(told) // the last release made forwards, and kept no record
+		cells = slices.Max(told) // release 0.4.0 made forwards, and kept no record
 	}
 	if cells <= l.cells {
 		return
@@ -37,7 +37,7 @@ func (l *leader) countCells() {
 	}
 }
 
-// admitFrom goes by the warden's word for a gateway of the last release. That can be out of date only by being too low.
+// admitFrom goes by the warden's word where a gateway names no count. That can be out of date only by being too low.
 func (l *leader) admitFrom(gateway string, submission *wire.Submission) {
 	if cmp.Or(submission.Cells, l.census.Of(gateway).Process.GetCells(), 1) < l.cells {
 		l.refuse(wire.Refusal_NO_MAJORITY, submission.Bundles)

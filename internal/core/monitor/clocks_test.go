@@ -21,7 +21,7 @@ func (c *cell) stepClocks(step time.Duration) {
 	}
 }
 
-// orders reports whether the cell puts a bundle in a round. It must otherwise refuse it.
+// orders reports whether the cell puts a bundle in a round, or places it. It must otherwise refuse it.
 func (c *cell) orders(bundle *wire.Bundle) bool {
 	c.t.Helper()
 	bundle.Gateway = gateway.ID
@@ -29,7 +29,7 @@ func (c *cell) orders(bundle *wire.Bundle) bool {
 	bundle.Count = 1
 	c.refusals = nil
 	c.tellLeader(&wire.Message{Body: &wire.Message_Submission{Submission: &wire.Submission{Bundles: []*wire.Bundle{bundle}}}})
-	ordered := slices.ContainsFunc(c.roundsOf(node.Second), func(r *wire.Round) bool { return len(r.Reads)+len(r.Writes) > 0 })
+	ordered := slices.ContainsFunc(c.roundsOf(node.Second), func(r *wire.Round) bool { return r.PlacedReads > 0 || len(r.Writes) > 0 })
 	if ordered == (len(c.refusals) > 0) {
 		c.t.Fatalf("a bundle was ordered: %v; the refusals are %v", ordered, c.refusals)
 	}

@@ -36,7 +36,7 @@ type Note interface {
 type noted struct {
 	rejoin.Note
 	// ProvenAt is the note's folder again if the monitor was proven. It is no mere flag,
-	// since an instance of the last release would leave that standing.
+	// since an instance of an older release would leave that standing.
 	ProvenAt rejoin.Folder
 	// Stints has that in which the monitor was last admitted, and the latest of its peers.
 	Stints rejoin.Stints

@@ -106,7 +106,7 @@ func (l *leader) givesUpEvidence(offer *wire.CellLayout) bool {
 func (l *leader) takeOffer() *wire.CellLayout {
 	offer := l.ripeOffer()
 	if offer == nil && !l.repeatedLayout && l.offeredIn <= l.state.Round {
-		// For an upgrade from the last release: a monitor's snapshots lack the layouts that it applied while it ran that.
+		// A monitor's snapshots lack the layouts that it applied while it ran release 0.4.0.
 		l.repeatedLayout = true
 		return l.state.Layout
 	}

@@ -16,7 +16,6 @@ func (l *leader) submitted(gateway string, submission *wire.Submission) {
 	if len(submission.Unresolved) > 0 {
 		l.unresolved[gateway] = submission.Unresolved // a gateway asks about all of them each time
 	}
-	// The last release's gateway names no term, and never sends again what may have been ordered.
 	if submission.Term != 0 && submission.Term != l.term {
 		l.refuse(wire.Refusal_NOT_LEADER, submission.Bundles)
 		return

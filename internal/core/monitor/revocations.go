@@ -13,7 +13,7 @@ import (
 // Only gateways know who calls. So the leader admits no bundle whose gateway went by
 // another list of revocations than the log's, and sends back those that wait when the list changes.
 
-// wasJudgedByOldList is false for a gateway of 0.5.0, which names no list.
+// wasJudgedByOldList is false for a gateway that names no list.
 func (l *leader) wasJudgedByOldList(submission *wire.Submission) bool {
 	return submission.Revocations != 0 && submission.Revocations != revocation.Edition(l.state.Revoked)
 }

@@ -46,7 +46,7 @@ func (l *leader) holdUndated(gateway string, submission *wire.Submission) (other
 }
 
 // isWitness reports whether a gateway's clock would show a pause through which the leader's stood still.
-// One on the leader's machine would not, nor does the last release's, which sends no time.
+// One on the leader's machine would not, nor does one that sends no time.
 // Where all monitors are on the leader's machine, no reading would do better.
 func (l *leader) isWitness(gateway string, submission *wire.Submission) bool {
 	here := l.cell.MonitorMachines[l.env.Self().ID]

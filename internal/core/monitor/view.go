@@ -111,7 +111,6 @@ func (l *leader) describePace(view *wire.View) {
 	view.RatedLoad = uint32(l.cell.RatedLoad)
 	view.DistanceMs = uint32(l.fitness.Distance().Majority.Duration().Milliseconds())
 	view.Budget = l.gate.Budget()
-	view.Starved = l.gate.Starved() // for the gateways of the last release, during an upgrade
 	view.Callers = l.callers
 	l.callers = nil
 }

@@ -11,7 +11,7 @@ import (
 const wordDir = "word"
 
 // words says which monitors vote on an operator's word. A leader that one of them helps to elect must leap. The
-// terms that they skip tell release 0.5.0 so, but not a leader whose stale log ends within the gap or after it.
+// terms that they skip do not tell a leader so whose stale log ends within the gap or after it.
 type words [rejoin.MaxMonitors + 1]bool
 
 func (w *words) any() bool { return slices.Contains(w[:], true) }

@@ -392,9 +392,8 @@ const (
 	Command_REVOKE           Command_Kind = 5
 	Command_ACCEPT_CLOCKS    Command_Kind = 100
 	// This one goes to every monitor, since it is for a cell without a leader.
-	Command_ADMIT        Command_Kind = 60
-	Command_SWITCH_RULES Command_Kind = 80
-	// The last release's leader answers these three with an error.
+	Command_ADMIT         Command_Kind = 60
+	Command_SWITCH_RULES  Command_Kind = 80
 	Command_PAUSE_WRITES  Command_Kind = 710
 	Command_RESUME_WRITES Command_Kind = 711
 	Command_FOLLOW_CLOCK  Command_Kind = 712
@@ -1299,16 +1298,16 @@ func (x *Bundle) GetCharge() uint32 {
 type Submission struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Bundles []*Bundle              `protobuf:"bytes,1,rep,name=bundles,proto3" json:"bundles,omitempty"`
-	// The gateway has answered all its bundles of reads with lower IDs. The last release's sends 0.
+	// The gateway has answered all its bundles of reads with lower IDs.
 	AnsweredBelow uint64   `protobuf:"varint,160,opt,name=answered_below,json=answeredBelow,proto3" json:"answered_below,omitempty"`
 	Receipt       *Receipt `protobuf:"bytes,161,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	Callers       *Callers `protobuf:"bytes,290,opt,name=callers,proto3" json:"callers,omitempty"`
 	Demand        *Demand  `protobuf:"bytes,840,opt,name=demand,proto3" json:"demand,omitempty"`
-	// How many cells the gateway tells its clients of. The last release's sends 0.
+	// How many cells the gateway tells its clients of.
 	Cells uint32 `protobuf:"varint,480,opt,name=cells,proto3" json:"cells,omitempty"`
 	// The gateway's time of day, or 0. It dates nothing, but may show the leader that its own is behind.
 	WallTime int64 `protobuf:"varint,481,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
-	// The only term in which its bundles may be ordered. The last release's gateway sends 0.
+	// The only term in which its bundles may be ordered.
 	Term       uint64        `protobuf:"varint,820,opt,name=term,proto3" json:"term,omitempty"`
 	Unresolved []*Unresolved `protobuf:"bytes,821,rep,name=unresolved,proto3" json:"unresolved,omitempty"`
 	// The revocation.Edition by which the callers were judged.
@@ -2337,7 +2336,7 @@ type CellLayout struct {
 	Cell  string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
 	// It is above its parent's, and at least 1.
 	Serial uint64 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
-	// The layouts up to this serial came before the chain began, and cannot be named: the last release kept no hashes.
+	// The layouts up to this serial came before the chain began, and cannot be named: release 0.4.0 kept no hashes.
 	Base uint64 `protobuf:"varint,3,opt,name=base,proto3" json:"base,omitempty"`
 	// The hashes of its parent and of some before that, the latest first.
 	Ancestors     [][]byte           `protobuf:"bytes,4,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
@@ -5503,7 +5502,7 @@ type Vote struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Statement *Statement             `protobuf:"bytes,1,opt,name=statement,proto3" json:"statement,omitempty"`
 	// The void decisions of those rounds, as pairs of number and deadline. The leader only
-	// counts them. The last release's needs the pairs, or it finds the other seats late.
+	// counts them.
 	Void          []uint64 `protobuf:"varint,2,rep,packed,name=void,proto3" json:"void,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5561,7 +5560,7 @@ type Reports struct {
 	WantsPurge bool     `protobuf:"varint,2,opt,name=wants_purge,json=wantsPurge,proto3" json:"wants_purge,omitempty"`
 	Entropy    []byte   `protobuf:"bytes,3,opt,name=entropy,proto3" json:"entropy,omitempty"`
 	// The last round that it has executed, short of any that decided a timer which then
-	// failed to fire here. The last release's executor sends 0.
+	// failed to fire here.
 	ReportedThrough uint64 `protobuf:"varint,160,opt,name=reported_through,json=reportedThrough,proto3" json:"reported_through,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -6606,7 +6605,7 @@ type Reading struct {
 	Proven bool `protobuf:"varint,100,opt,name=proven,proto3" json:"proven,omitempty"`
 	// It has accepted an operator's `admit`, and no log has been checked since.
 	Vouched bool `protobuf:"varint,270,opt,name=vouched,proto3" json:"vouched,omitempty"`
-	// As in clock.Reading. The last release's monitor sends zeros.
+	// As in clock.Reading.
 	Elapsed       int64 `protobuf:"varint,710,opt,name=elapsed,proto3" json:"elapsed,omitempty"`
 	Reckoned      int64 `protobuf:"varint,711,opt,name=reckoned,proto3" json:"reckoned,omitempty"`
 	Gained        int64 `protobuf:"varint,712,opt,name=gained,proto3" json:"gained,omitempty"`
@@ -7283,7 +7282,7 @@ type DisposalReport struct {
 	// Only a warden that has something to delete is sent them.
 	DurabilityProofs []*Evidence `protobuf:"bytes,3,rep,name=durability_proofs,json=durabilityProofs,proto3" json:"durability_proofs,omitempty"`
 	Reach            *Reach      `protobuf:"bytes,210,opt,name=reach,proto3" json:"reach,omitempty"`
-	// The monitor is not the last release's, and its cell has begun.
+	// Its cell has begun.
 	KeepsLayouts bool `protobuf:"varint,910,opt,name=keeps_layouts,json=keepsLayouts,proto3" json:"keeps_layouts,omitempty"`
 	// That of State.layout; and the layout itself, unless the warden has it.
 	LayoutSerial uint64      `protobuf:"varint,911,opt,name=layout_serial,json=layoutSerial,proto3" json:"layout_serial,omitempty"`
@@ -7543,7 +7542,7 @@ type Process struct {
 	NearlyFull   bool `protobuf:"varint,624,opt,name=nearly_full,json=nearlyFull,proto3" json:"nearly_full,omitempty"`
 	// About how much that disk has free beyond its reserve.
 	RoomBytes *uint64 `protobuf:"varint,1390,opt,name=room_bytes,json=roomBytes,proto3,oneof" json:"room_bytes,omitempty"`
-	// How much of its disk an executor may fill with checkpoints for others. The last release's warden does not say.
+	// How much of its disk an executor may fill with checkpoints for others.
 	KeepBytes *uint64 `protobuf:"varint,930,opt,name=keep_bytes,json=keepBytes,proto3,oneof" json:"keep_bytes,omitempty"`
 	// Its warden has yet to note, in the machine's folder, that the cell has begun.
 	FoundingUnnoted bool `protobuf:"varint,1501,opt,name=founding_unnoted,json=foundingUnnoted,proto3" json:"founding_unnoted,omitempty"`
@@ -7783,17 +7782,14 @@ type View struct {
 	// As in State; and the newest that the wardens attest for every node's program.
 	Rules         uint32 `protobuf:"varint,80,opt,name=rules,proto3" json:"rules,omitempty"`
 	AttestedRules uint32 `protobuf:"varint,81,opt,name=attested_rules,json=attestedRules,proto3" json:"attested_rules,omitempty"`
-	// As in State, and at least 1. The last release's leader sends 0.
+	// As in State, and at least 1.
 	Cells uint32 `protobuf:"varint,480,opt,name=cells,proto3" json:"cells,omitempty"`
 	// What gateways have told of their callers since the last view.
 	Callers []*Callers `protobuf:"bytes,290,rep,name=callers,proto3" json:"callers,omitempty"`
 	// The cell's rated operations a second, and the round trip that a commit takes for distance alone.
-	RatedLoad  uint32 `protobuf:"varint,291,opt,name=rated_load,json=ratedLoad,proto3" json:"rated_load,omitempty"`
-	DistanceMs uint32 `protobuf:"varint,292,opt,name=distance_ms,json=distanceMs,proto3" json:"distance_ms,omitempty"`
-	// The two fastest seats have lately shown that they cannot do the rated load.
-	Starved bool `protobuf:"varint,293,opt,name=starved,proto3" json:"starved,omitempty"`
-	// The last release's leader sends none.
-	Budget *Budget `protobuf:"bytes,840,opt,name=budget,proto3" json:"budget,omitempty"`
+	RatedLoad  uint32  `protobuf:"varint,291,opt,name=rated_load,json=ratedLoad,proto3" json:"rated_load,omitempty"`
+	DistanceMs uint32  `protobuf:"varint,292,opt,name=distance_ms,json=distanceMs,proto3" json:"distance_ms,omitempty"`
+	Budget     *Budget `protobuf:"bytes,840,opt,name=budget,proto3" json:"budget,omitempty"`
 	// The highest number once a recovery or an admission may have lost rounds, and otherwise 0.
 	LostBelow uint64 `protobuf:"varint,330,opt,name=lost_below,json=lostBelow,proto3" json:"lost_below,omitempty"`
 	// State.leapt_at until a gateway has noted that it has mended the forwards, and then 0. Or wire.LeapIsOwed.
@@ -7804,7 +7800,7 @@ type View struct {
 	Unchecked []*Unchecked `protobuf:"bytes,703,rep,name=unchecked,proto3" json:"unchecked,omitempty"`
 	// The id of the last round's era.
 	Era uint64 `protobuf:"fixed64,540,opt,name=era,proto3" json:"era,omitempty"`
-	// This leader heeds Submission.term, and answers Unresolved. The last release's does not.
+	// Always set. Without it, a gateway of 0.6.0 takes the leader for one that heeds no Submission.term.
 	BindsTerms    bool `protobuf:"varint,820,opt,name=binds_terms,json=bindsTerms,proto3" json:"binds_terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -7999,13 +7995,6 @@ func (x *View) GetDistanceMs() uint32 {
 		return x.DistanceMs
 	}
 	return 0
-}
-
-func (x *View) GetStarved() bool {
-	if x != nil {
-		return x.Starved
-	}
-	return false
 }
 
 func (x *View) GetBudget() *Budget {
@@ -9598,7 +9587,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"keep_bytes\x18\xa2\a \x01(\x04H\x01R\tkeepBytes\x88\x01\x01\x12*\n" +
 	"\x10founding_unnoted\x18\xdd\v \x01(\bR\x0ffoundingUnnotedB\r\n" +
 	"\v_room_bytesB\r\n" +
-	"\v_keep_bytes\"\x86\b\n" +
+	"\v_keep_bytes\"\xf3\a\n" +
 	"\x04View\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -9626,8 +9615,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\n" +
 	"rated_load\x18\xa3\x02 \x01(\rR\tratedLoad\x12 \n" +
 	"\vdistance_ms\x18\xa4\x02 \x01(\rR\n" +
-	"distanceMs\x12\x19\n" +
-	"\astarved\x18\xa5\x02 \x01(\bR\astarved\x120\n" +
+	"distanceMs\x120\n" +
 	"\x06budget\x18\xc8\x06 \x01(\v2\x17.ledgerline.wire.BudgetR\x06budget\x12\x1e\n" +
 	"\n" +
 	"lost_below\x18\xca\x02 \x01(\x04R\tlostBelow\x12$\n" +
@@ -9636,7 +9624,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\tunchecked\x18\xbf\x05 \x03(\v2\x1a.ledgerline.wire.UncheckedR\tunchecked\x12\x11\n" +
 	"\x03era\x18\x9c\x04 \x01(\x06R\x03era\x12 \n" +
 	"\vbinds_terms\x18\xb4\x06 \x01(\bR\n" +
-	"bindsTermsJ\x04\bR\x10S\"\x9d\x04\n" +
+	"bindsTermsJ\x04\bR\x10SJ\x06\b\xa5\x02\x10\xa6\x02\"\x9d\x04\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x1c.ledgerline.wire.Member.RoleR\x04role\x122\n" +

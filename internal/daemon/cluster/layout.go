@@ -47,7 +47,7 @@ type Layout struct {
 	SeedsAreMigrated bool      `toml:"seeds_are_migrated,omitempty"`
 	Machines         []Machine `toml:"machines"`
 	Cells            []Cell    `toml:"cells"`
-	// Signature is the authority's, over all the rest. It is nil under `up`, and in the last release's layouts.
+	// Signature is the authority's, over all the rest. It is nil under `up`, and in the layouts of 0.4.0.
 	Signature []byte `toml:"-"`
 }
 
@@ -112,7 +112,7 @@ func Read(path string) (*Layout, error) {
 func Parse(text string) (*Layout, error) {
 	l := new(Layout)
 	fields, err := toml.Decode(text, l)
-	// A cluster that the last release deployed must still start.
+	// A cluster that an older release deployed must still start.
 	unknown := slices.DeleteFunc(fields.Undecoded(), func(key toml.Key) bool { return key.String() == "cells.admit_after" })
 	switch {
 	case err != nil:

@@ -17,8 +17,7 @@ import (
 // Plan is the cluster file: what an operator asks for. Place turns it into a Layout.
 type Plan struct {
 	Shape
-	// ExecutorMemory is as in Cell. If it is nil, a running cell keeps what it has,
-	// since the wardens of commit 95de1ea refuse a layout with 0.
+	// ExecutorMemory is as in Cell. If it is nil, a running cell keeps what it has.
 	ExecutorMemory *input.Bytes `toml:"executor_memory"`
 	// RatedLoad is each cell's. If 0, it follows from the cores that the cell gets.
 	RatedLoad   int            `toml:"rated_load"`

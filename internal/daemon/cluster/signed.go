@@ -93,7 +93,7 @@ func (l *Layout) signed() []byte {
 }
 
 // appendixMark begins the last line of a signed layout's file. That is a comment, since the
-// last release's wardens, which run on during an upgrade, refuse fields that they do not know.
+// wardens of 0.4.0 refused fields that they did not know.
 const appendixMark = "\n# signed: "
 
 // appendix is what that line holds, by the order of the machines and the cells.
@@ -141,7 +141,7 @@ func (l *Layout) readAppendix(text string) error {
 	return nil
 }
 
-// hostOf returns "" for a machine with no nodes in a layout of the last release.
+// hostOf returns "" for a machine with no nodes in a layout of 0.4.0.
 func (l *Layout) hostOf(m Machine) string {
 	nodes := l.nodesOn(m.Name)
 	if len(nodes) == 0 {

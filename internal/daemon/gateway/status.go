@@ -83,10 +83,6 @@ func (p picture) describe(s *api.CellStatus, admin bool) {
 	s.AttestedRules = v.AttestedRules
 	for _, member := range v.Members {
 		s.Nodes = append(s.Nodes, nodeOf(member, admin))
-		// The last release's leader keeps no record. A gateway that is down may only be cut off, and come back as it was.
-		if v.Cells == 0 && (member.Role == wire.Member_SERVING || kindOf(member) == node.Gateway && member.Process.GetCells() > 0) {
-			s.CellsAnnounced = min(s.CellsAnnounced, member.Process.GetCells())
-		}
 	}
 	if v.Cells > 0 {
 		s.CellsAnnounced = min(s.CellsAnnounced, v.Cells)

@@ -62,7 +62,7 @@ func TestAClientMayKeepItsConnectionAlive(t *testing.T) {
 	}
 }
 
-// TestACellOfRules5ComesForwardThroughEachRelease in ./test resumes from real ones.
+// TestACellOfRules5ComesForwardByWayOfTheLastRelease in ./test resumes from real ones.
 func TestACursorOfRules5IsTakenOnlyWithAnInode(t *testing.T) {
 	ctx, m := t.Context(), api.NewMetadataClient(dial(t, gatewaytest.Start(t, 1), gatewaytest.Admin))
 	dir := must(m.Mkdir(ctx, &api.MkdirRequest{Path: "/d"}))

@@ -73,7 +73,7 @@ func (m *Mesh) checkResidence(ctx context.Context, certificate *x509.Certificate
 	case <-time.After(knockTimeout):
 	}
 	resident := p.lastResident()
-	// A node of 0.6.0 under an older warden has no mark, and that warden may listen nowhere.
+	// A warden of release 0.4.0, which gave its nodes no mark, listens nowhere.
 	if resident == mark || resident == "" || mark == unmarked && !answered {
 		return resident == mark, nil
 	}

@@ -46,7 +46,6 @@ func startTimer(fired func()) (set func(after time.Duration), stop func()) {
 		go precise.Run(fired)
 		return precise.Set, precise.Close
 	}
-	// The launcher of the last release refuses an executor the kernel's timers.
 	slog.Info("using Go's timers, which cost more", "error", err)
 	coarse := time.AfterFunc(node.Tick, fired)
 	return func(after time.Duration) { coarse.Reset(after) }, func() { coarse.Stop() }

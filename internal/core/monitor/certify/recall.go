@@ -67,7 +67,7 @@ func (c *Certifier) isLeftToReplayers(d *wire.Dissent) bool {
 }
 
 // replayersDissents gives each of those a dissent of its own. Its store is then set aside and kept as an outvoted seat's is,
-// by monitors of 0.5.0 too, and the executor is rebuilt.
+// and the executor is rebuilt.
 func replayersDissents(d *wire.Dissent) (dissents []*wire.Dissent) {
 	for _, check := range d.Checks {
 		if check.Contradicts() {

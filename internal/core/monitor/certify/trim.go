@@ -15,7 +15,7 @@ const (
 	// A full log stops the cell, and a dawdler must not be able to fill it.
 	maxSeatLag      = 240
 	maxSeatLagBytes = 512 << 20
-	// untoldRoom is taken for an executor's room during an upgrade, since the last release's warden does not measure it.
+	// untoldRoom is taken for an executor's room while its warden has not told of it.
 	untoldRoom = 512 << 20
 	// stragglerTicks is how long the alarm for a straggler stays on show.
 	stragglerTicks = 60 * node.Second
