@@ -52,3 +52,9 @@ With `--upgraded --restart` it lost 2,214 of 3,000 blobs before the fix. It now 
 ## Attacked
 
 By reading. The argument holds that nothing can stop the old run. It does not show that a new `export` must lose by it: one that refused every cell of rules 5, or kept a second copy, would not. So that part is a choice of cost.
+
+## Ended in 0.7.0
+
+By [dropping the old releases](../dropping-old-releases.md), which is the choice of cost above. No gateway speaks `ledgerline/1`, so the `collect` and `export` of 0.4.0 cannot connect, and the code that recognised their requests is gone.
+A run that was stopped before its last removal must have made its walk under rules 5 or 6, and this release exports only cells of rules 7, so its backup is later than that walk and names nothing that the walk found dead.
+The script is replaced by `TestACellOfRules5ComesForwardByWayOfTheLastRelease`, which runs the old `collect --accept-loss` and `export`, and by `gateway.TestTheFirstBareProtocolIsRefused`.

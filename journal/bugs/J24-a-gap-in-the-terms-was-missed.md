@@ -17,3 +17,8 @@
 ## Attacked
 
 Only by reading. Nothing was found.
+
+## Ended in 0.7.0
+
+By [dropping the old releases](../dropping-old-releases.md). What stayed took a leader of 0.4.0 or 0.5.0. This release refuses every cell of their rules, and their monitors exit at the first round of rules 7, so neither can lead a cell that it serves.
+The script is replaced by the refusals in `TestACellOfRules5ComesForwardByWayOfTheLastRelease` and `monitor.TestAMonitorRefusesAnOlderLogUnlessAnotherShowsThatItIsStale`.

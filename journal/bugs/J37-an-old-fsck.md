@@ -17,3 +17,7 @@
 ## Attacked
 
 The new `fsck` and `export` work on cells that were switched from both earlier releases. The refusal itself was only read.
+
+## Ended in 0.7.0
+
+By [dropping the old releases](../dropping-old-releases.md). No cell of rules 6 is served, and the `fsck` of 0.4.0 cannot connect. `TestACellOfRules5ComesForwardByWayOfTheLastRelease` runs it, and replaces the script.

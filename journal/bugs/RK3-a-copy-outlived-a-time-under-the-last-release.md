@@ -13,3 +13,8 @@
 **Test.** `TestRecoverAsksWhenCopiesWerePutBackAfterTheLastMark`, `highwater.TestTheMarkOfAFolderThatWasPutBackMayBeLowUntilItRises`.
 
 **What remains.** If 0.5.0 ran on the copy and the original comes back, or a file system's snapshot undoes its time, nothing that `recover` reads has changed. That ends with the switch to rules 7.
+
+## Ended in 0.7.0
+
+By [dropping the old releases](../dropping-old-releases.md). What stayed took a return to 0.5.0, which a cell of rules 7 cannot make. `recover` refuses the folders of any older cell, so it gives no report on them at all.
+`TestACellOfRules5ComesForwardByWayOfTheLastRelease` and `TestABackupOfRules6IsImported` show the refusals, and replace the script.

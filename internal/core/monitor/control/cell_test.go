@@ -40,16 +40,15 @@ type cell struct {
 	// renewed are the timers whose decisions will be void, and decided has the round of each other one.
 	renewed []uint64
 	decided map[uint64]uint64
-	// askNext puts a request in the next round, and asking one in every round.
+	// askNext places a read with the next round, and asking one with every round. readAt is the last round that had one.
 	askNext, asking bool
+	readAt          uint64
 	strain          judge.Strain
 	// The sweep takes lastRange+1 audits.
 	lastRange byte
 	// damagedIn is the first round on which two variants agreed falsely, or 0. falseVotes has a variant that voted so, by round.
 	damagedIn  uint64
 	falseVotes map[uint64]string
-	// rules are the newest if 0.
-	rules meta.Rules
 	// writes are in every round.
 	writes []*wire.Bundle
 	// costs[i] is that of the writes in round i+1.
@@ -184,10 +183,10 @@ func (c *cell) propose() {
 	if c.inFlight != nil {
 		return
 	}
-	r := &wire.Round{LeaseTime: c.leaseTime(), WallTime: int64(c.now.Duration()), Control: c.control.Decide(), Writes: c.writes, Rules: uint32(cmp.Or(c.rules, meta.NewestRules))}
+	r := &wire.Round{LeaseTime: c.leaseTime(), WallTime: int64(c.now.Duration()), Control: c.control.Decide(), Writes: c.writes, Rules: uint32(meta.NewestRules)}
 	r.Decisions = c.tally.Decide(r.LeaseTime, 512)
 	if c.askNext || c.asking {
-		r.Reads, c.askNext = []*wire.Bundle{{Gateway: "g1", Id: 1, Count: 1}}, false
+		r.PlacedReads, c.askNext = 1, false
 	}
 	c.inFlight = r
 }
@@ -199,6 +198,9 @@ func (c *cell) round() {
 	c.inFlight = nil
 	c.state.Apply(r, nil)
 	c.control.Committed(r)
+	if r.PlacedReads > 0 {
+		c.readAt = c.state.Round
+	}
 	c.costs = append(c.costs, costOf(r))
 	if !slices.Equal(before[:wire.SeatCount], c.state.Seats[:wire.SeatCount]) {
 		c.tally.Reseat()
@@ -209,7 +211,7 @@ func (c *cell) round() {
 		}
 	}
 	for _, p := range c.puppets {
-		if len(r.Reads) > 0 && (p.unanswered == 0 || c.state.SeatOf(p.id) < 0) {
+		if r.PlacedReads > 0 && (p.unanswered == 0 || c.state.SeatOf(p.id) < 0) {
 			p.unanswered = c.state.Round
 		}
 	}

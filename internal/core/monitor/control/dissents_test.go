@@ -7,7 +7,6 @@ import (
 
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
-	"ledgerline/meta"
 )
 
 // Unless a test says otherwise, one record has rotted in the seat a1, a client's write
@@ -138,16 +137,6 @@ func TestAWriteJustAfterADisputedReadIsReplayedToo(t *testing.T) {
 	}
 }
 
-// Each gateway numbers its own bundles, so a disputed write may share its number with another's read.
-func TestAnotherGatewaysReadDoesNotExcuseADissentFromProof(t *testing.T) {
-	c := cellOf(t, threeVariants, "b1: become mute", "ask", "propose")
-	c.inFlight.Reads[0].Gateway = "g2"
-	c.obey(t, "round", "b1: dissent a1 c1", "round")
-	if len(c.state.Dissents) != 1 || !c.state.Dissents[0].NeedsProof {
-		t.Errorf("the dissents are %v", c.state.Dissents)
-	}
-}
-
 func TestARearguardStaysAStandbyAndIsNoBacklog(t *testing.T) {
 	c := cellOf(t, "a1 b1 c1 a2 b2", "c1: become mute")
 	for range 45 {
@@ -202,19 +191,6 @@ func TestASecondOutvotedStoreGoesOnceItsWitnessesAreBorneOut(t *testing.T) {
 	if !c.mayDeleteIncarnation("c1", 2) {
 		t.Errorf("after two sweeps its directive is %v", c.state.DirectiveOf("c1"))
 	}
-}
-
-func TestNothingIsHeldBackOrRecordedBeforeRules6(t *testing.T) {
-	c := cellOf(t, threeVariants)
-	c.rules = meta.Rules5
-	c.round()
-	c.onCommit = func(entry *wire.Control, _ []*wire.Seat) {
-		if entry.Agreed != 0 || len(entry.Dissents) > 0 || c.control.View().Member("a3").HeldAt != nil {
-			t.Fatalf("an older monitor or executor could not follow %v", entry)
-		}
-	}
-	c.obey(t, "c1: become lying", "run 2s")
-	c.expectDecommissioned(t, "c1")
 }
 
 const twoOfEach = "a1 b1 c1 d1 a2 b2 c2 d2"

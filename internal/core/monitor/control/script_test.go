@@ -188,8 +188,11 @@ func (c *cell) act(p *puppet, words []string) error {
 // other two's, with a flaw in that proof if one is named.
 func (c *cell) dispute(puppets []*puppet, flaw string) {
 	dispute := &wire.Dispute{Round: c.state.Round, Bundle: 1}
+	if c.readAt == c.state.Round {
+		dispute.CallsDigest = digest(1, false)
+	}
 	for i, p := range puppets {
-		reply := &wire.Reply{Bundle: 1, Round: c.state.Round, Replies: digest(0, i == 0)}
+		reply := &wire.Reply{Bundle: 1, Round: c.state.Round, Replies: digest(0, i == 0), CallsDigest: dispute.CallsDigest}
 		gateway := "g1"
 		signer := p
 		switch flaw {
