@@ -208,7 +208,6 @@ func (f *fleet) expectWardensRefuseAllButTheAuthority() {
 	}
 }
 
-// Its layout has the variants' former names, and the new programs come without links for those.
 func TestADeploymentOfTheLastReleaseIsUpgradedAndThenAppliedTo(t *testing.T) {
 	f := prepareFleet(t, "gateways = 2\nstandbys = 0\nvariants = [\"pebble\", \"bolt\", \"sqlite\"]")
 	var err error

@@ -70,7 +70,7 @@ func TestACellOfTheLastReleaseIsUpgradedAndSwitchedUnderLoad(t *testing.T) {
 	expectNothingLost()
 }
 
-// The wardens of 0.6.0 run on to the end, and start the executors by their former names.
+// The warden of 0.6.0 starts the executors by links with their former names. This release's, at the end, has none.
 func TestACellOfRules5ComesForwardByWayOfTheLastRelease(t *testing.T) {
 	r := prepare(t)
 	dir := t.TempDir()
@@ -104,6 +104,9 @@ func TestACellOfRules5ComesForwardByWayOfTheLastRelease(t *testing.T) {
 	r.awaitCheckpoints(untilTrimmed)
 	h.rollTo(current)
 	r.switchToNewest()
+	r.halt()
+	r.boot(cell.Options{Dir: dir, Args: noStandbys.up})
+	h.rejoin()
 	r.expectFormerNames(r.awaitWhole())
 	h.expectWhole()
 	h.demand(meta.Retained, meta.Request{Op: meta.OpUnlink, Path: "/kept/default/draft"})
@@ -162,7 +165,7 @@ func TestACellThatCouldReplayRules6IsRefusedUntilTheLastReleaseHasRunOn(t *testi
 	// With one seat away the log cannot be trimmed, however slow this test is.
 	admin, err := r.client.Admin("")
 	r.must(err)
-	r.inject(cell.On(cell.Kill, r.awaitWhole().With("active")[0].ID).Lasting(untilHealed))
+	r.inject(cell.On(cell.Pause, r.awaitWhole().With("active")[0].ID).Lasting(untilHealed))
 	r.must(admin.SwitchRules(r.patiently(), meta.Rules7))
 	r.awaitCheckpoints(2)
 	r.halt()
