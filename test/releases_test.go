@@ -50,18 +50,29 @@ func lacksHistory() bool {
 
 // release4, release5 and release6 are built from the repository's history.
 func release4() (string, error) {
-	return buildEarlier("4", release4Commit, "./cmd/ledgerline", "./cmd/ledgerline-executor-...")
+	return buildEarlier("4", release4Commit, letTheRigIn, "./cmd/ledgerline", "./cmd/ledgerline-executor-...")
 }
 
 func release5() (string, error) {
-	return buildEarlier("5", release5Commit, "./cmd/ledgerline", "./cmd/ledgerlined", "./cmd/ledgerline-executor-...")
+	return buildEarlier("5", release5Commit, unchanged, "./cmd/ledgerline", "./cmd/ledgerlined", "./cmd/ledgerline-executor-...")
 }
 
 func release6() (string, error) {
-	return buildEarlier("6", release6Commit, "./cmd/ledgerline", "./cmd/ledgerlined", "./cmd/ledgerline-executor-...")
+	return buildEarlier("6", release6Commit, unchanged, "./cmd/ledgerline", "./cmd/ledgerlined", "./cmd/ledgerline-executor-...")
 }
 
-func buildEarlier(name, commit string, packages ...string) (string, error) {
+// letTheRigIn has the gateway of 0.4.0 take its bare protocol by today's name too, which the rig's client offers.
+// Its commands, and all that it stores, are as they were released.
+func letTheRigIn(tree string) error {
+	gateway := filepath.Join(tree, "internal/daemon/gateway")
+	return exec.Command("sed", "-i", "-e", `s|{api.BareProtocol}|{api.BareProtocol, "ledgerline/2"}|`,
+		"-e", `s#if \(.*NegotiatedProtocol ==\) api.BareProtocol#& || \1 "ledgerline/2"#`,
+		filepath.Join(gateway, "gateway.go"), filepath.Join(gateway, "door.go")).Run()
+}
+
+func unchanged(string) error { return nil }
+
+func buildEarlier(name, commit string, edit func(tree string) error, packages ...string) (string, error) {
 	if lacksHistory() {
 		return "", errNoHistory
 	}
@@ -71,7 +82,7 @@ func buildEarlier(name, commit string, packages ...string) (string, error) {
 			return nil, fmt.Errorf("unpacking commit %s: %w: %s", commit, err, printed)
 		}
 		// Without -trimpath, the folder's name would keep the compiler from using its cache.
-		return append([]string{"-trimpath", "-buildvcs=false", "-tags", "faults"}, packages...), nil
+		return append([]string{"-trimpath", "-buildvcs=false", "-tags", "faults"}, packages...), edit(scratch)
 	})
 }
 

@@ -74,8 +74,10 @@ func TestACellOfTheLastReleaseIsUpgradedAndSwitchedUnderLoad(t *testing.T) {
 func TestACellOfRules5ComesForwardByWayOfTheLastRelease(t *testing.T) {
 	r := prepare(t)
 	dir := t.TempDir()
-	r.installFirst(setup{release: release4})
-	r.bootInstalled(dir)
+	// With no standby to take its seat, each executor would wait 30 s for its turn in an upgrade.
+	boot := func(from string) { r.boot(cell.Options{Dir: dir, Programs: from, Args: []string{"--standbys", "1"}}) }
+	r.installFirst(setup{release: release4, others: []release{release6}})
+	boot(r.installed)
 	h := r.fillFixtures(release4, r.inCell())
 	h.addDefault()
 	h.demand(meta.OK, meta.Request{Op: meta.OpClose, Handle: h.draft})
@@ -85,7 +87,7 @@ func TestACellOfRules5ComesForwardByWayOfTheLastRelease(t *testing.T) {
 
 	// A switch that passes over the migration leaves that to be done.
 	r.install(release6)
-	r.bootInstalled(dir)
+	boot(r.installed)
 	admin, err := r.client.Admin("")
 	r.must(err)
 	for _, rules := range []meta.Rules{meta.Rules6, meta.Rules7} {
@@ -96,7 +98,7 @@ func TestACellOfRules5ComesForwardByWayOfTheLastRelease(t *testing.T) {
 	r.halt()
 	r.expectFolderRefused(dir, "`ledgerline switch-rules 7` again")
 
-	r.bootInstalled(dir)
+	boot(r.installed)
 	h.rejoin()
 	h.from = release6
 	h.old("switch-rules", "7")
@@ -105,7 +107,7 @@ func TestACellOfRules5ComesForwardByWayOfTheLastRelease(t *testing.T) {
 	h.rollTo(current)
 	r.switchToNewest()
 	r.halt()
-	r.boot(cell.Options{Dir: dir, Args: noStandbys.up})
+	boot(programs)
 	h.rejoin()
 	r.expectFormerNames(r.awaitWhole())
 	h.expectWhole()
@@ -119,8 +121,8 @@ func TestACellOfRules5ComesForwardByWayOfTheLastRelease(t *testing.T) {
 func TestACellOfRules6ComesForwardByWayOfTheLastRelease(t *testing.T) {
 	r := prepare(t)
 	dir := t.TempDir()
-	r.installFirst(setup{release: release5})
-	r.boot(cell.Options{Dir: dir, Programs: r.installed, Machines: 3, Settings: "standbys = 0"})
+	r.installFirst(setup{release: release5, others: []release{release6}})
+	r.boot(cell.Options{Dir: dir, Programs: r.installed, Machines: 3, Settings: "standbys = 1"})
 	h := r.fillFixtures(release5, r.Deployment())
 	for _, text := range []string{"first", "second", "third"} {
 		h.inOldMount(func(dir string) { h.must(os.WriteFile(dir+"/busy/saved", []byte(text), 0o644)) })

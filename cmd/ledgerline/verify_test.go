@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"ledgerline/blob"
@@ -62,4 +63,43 @@ func TestAStatusThatCannotReadTheFindingsRaisesAnAlarm(t *testing.T) {
 	var out strings.Builder
 	must(0, runLine(t, &out, "status"))
 	mustHold(t, out.String(), "! the findings of verify could not be read")
+}
+
+func TestAStatusTellsOfACellThatStopsWhileItRuns(t *testing.T) {
+	cell, _, _ := startWithSession(t)
+	var hasStopped atomic.Bool
+	cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		if slices.ContainsFunc(calls, func(c meta.Call) bool { return c.Op == meta.OpListXattr }) {
+			hasStopped.Store(true)
+		}
+		if hasStopped.Load() {
+			return gatewaytest.NoMajority
+		}
+		return gatewaytest.Answered
+	})
+	defer cell.Decide(func(int, []meta.Call) gatewaytest.Fate { return gatewaytest.Answered })
+	var out strings.Builder
+	must(0, runLine(t, &out, "status"))
+	mustHold(t, out.String(), "cell-0: NOT ANSWERING")
+}
+
+func TestARunWithoutItsStoreShowsInTheStatus(t *testing.T) {
+	_, c, _ := startWithSession(t)
+	t.Chdir(t.TempDir())
+	must(0, os.Mkdir("store", 0o700))
+	must(0, blob.Assign(t.Context(), c, "store", blob.RequireContents))
+	status := func() string {
+		var out strings.Builder
+		must(0, runLine(t, &out, "status"))
+		must(0, runLine(t, &out, "status --json"))
+		return out.String()
+	}
+	must(0, os.Rename("store", "away"))
+	if runLine(t, io.Discard, "verify") == nil {
+		t.Error("verify did without its store")
+	}
+	mustHold(t, status(), "! runs of verify that failed", "FAILED: ", `"condition":"failed"`)
+	must(0, os.Rename("away", "store"))
+	must(0, runLine(t, io.Discard, "verify"))
+	mustHold(t, status(), `"condition":"clean"`)
 }
