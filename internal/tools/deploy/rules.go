@@ -7,8 +7,8 @@ import (
 	"ledgerline/meta"
 )
 
-// CheckRules refuses to change a running cell that an older release has yet to bring forward. Rules 0 are not known.
-func CheckRules(cell string, rules meta.Rules) error {
+// checkRules refuses to change a running cell that an older release has yet to bring forward. Rules 0 are not known.
+func checkRules(cell string, rules meta.Rules) error {
 	if rules == 0 || rules >= meta.OldestRules {
 		return nil
 	}
