@@ -14,6 +14,11 @@ import (
 	"sync"
 	"testing"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"ledgerline/api"
 	"ledgerline/blob"
 	"ledgerline/internal/core/monitor/judge"
 	"ledgerline/internal/lab/cell"
@@ -88,12 +93,8 @@ func TestACellOfRules5ComesForwardByWayOfTheLastRelease(t *testing.T) {
 	// A switch that passes over the migration leaves that to be done.
 	r.install(release6)
 	boot(r.installed)
-	admin, err := r.client.Admin("")
-	r.must(err)
-	for _, rules := range []meta.Rules{meta.Rules6, meta.Rules7} {
-		r.awaitAttested(rules)
-		r.must(admin.SwitchRules(r.patiently(), rules))
-	}
+	r.switchUnmigrated(meta.Rules6)
+	r.switchUnmigrated(meta.Rules7)
 	r.awaitCheckpoints(2)
 	r.halt()
 	r.expectFolderRefused(dir, "`ledgerline switch-rules 7` again")
@@ -189,6 +190,20 @@ func (r *rig) awaitCheckpoints(count uint64) {
 	r.Helper()
 	goal := r.await("a checkpoint", func(s cell.Status) bool { return s.Checkpoint > 0 }).Checkpoint + count
 	r.await(fmt.Sprint("checkpoint ", goal), func(s cell.Status) bool { return s.Checkpoint >= goal })
+}
+
+// switchUnmigrated calls a gateway of 0.6.0 as its "switch-rules" does, but mends nothing afterwards.
+func (r *rig) switchUnmigrated(rules meta.Rules) {
+	r.Helper()
+	r.awaitAttested(rules)
+	conn, err := grpc.NewClient(r.config.Cells[0].Gateways[0], grpc.WithTransportCredentials(credentials.NewTLS(r.identity())))
+	r.must(err)
+	defer conn.Close()
+	const storeMarked = 3 // a field that only that release has
+	request := &api.SwitchRulesRequest{Rules: uint32(rules)}
+	request.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, storeMarked, protowire.VarintType), 1))
+	_, err = api.NewCellClient(conn).SwitchRules(r.patiently(), request)
+	r.must(err)
 }
 
 func (r *rig) switchToNewest() {

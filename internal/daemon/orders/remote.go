@@ -47,7 +47,7 @@ type Answer struct {
 	InUse  string
 	Series pki.Series
 	Cells  map[string]warden.CellState
-	// TellsOfImport says that its nodes are given node.Cell.ImportedAt, which a warden of 0.5.0 leaves out.
+	// TellsOfImport is always set. Without it, the deploy of 0.6.0 adds no cell to an imported cluster.
 	TellsOfImport bool
 }
 
