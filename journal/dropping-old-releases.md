@@ -38,7 +38,7 @@ A disk that is rolled back is a covered fault, and may go back to before the swi
 | **Let the warden wait for any monitor to say that its own log has been brought forward** | Chosen. It is one flag in an answer that monitors give with or without a leader. |
 
 A warden that has all the cell's monitors refuses at once, and any other after 10 s. A monitor that started blank or stale checks again before it leads.
-The price: monitors of 0.6.0 do not set the flag, so a stale machine with the new programs waits until one other monitor has been upgraded.
+The warden now reads its monitors' logs, so its package links the Raft library, as its program always did. Another price: monitors of 0.6.0 do not set the flag, so a stale machine with the new programs waits until one other monitor has been upgraded.
 
 ### Older clients
 

@@ -23,6 +23,7 @@ import (
 // would be judged a liar during an upgrade. docs/developing/VERSIONS.md says what to do instead.
 var fingerprints = map[meta.Rules]string{
 	7: "fbff14dcab0c96ee81260f53",
+	8: "5c516f412deff3c4652e4beb",
 }
 
 func TestNoRuleChangesWithoutANewVersion(t *testing.T) {
@@ -57,6 +58,9 @@ func limitsOf(rules meta.Rules) []int64 {
 	if rules >= meta.Rules7 {
 		limits = append(limits, meta.HeavyHolders, meta.OlderStretches, meta.CrowdLocks, meta.FewLocks, meta.AwaitingMark, meta.NoGroup)
 	}
+	if rules >= meta.Rules8 {
+		limits = append(limits, meta.KeptArrivals, meta.FreeRetries, meta.SpareRetries, meta.PurgeFollows, meta.EndSlackMillis)
+	}
 	return limits
 }
 
@@ -78,7 +82,7 @@ func fingerprint(t *testing.T, rules meta.Rules) string {
 			changes = nil
 		}
 	}
-	for op := meta.OpStat; op <= rules.LastOp(); op++ {
+	for op := meta.OpStat; op <= meta.LastOp; op++ {
 		fmt.Fprint(s.sum, op.IsBulky())
 		if !s.succeeded[op] {
 			t.Errorf("%v never succeeded under rules %d, so the fingerprint says little of it", op, rules)
@@ -197,7 +201,7 @@ func rarely[T any](s *script, n int, value T) (none T) {
 
 func (s *script) bundle(reads bool) (calls []byte, ops []meta.Op) {
 	for len(ops) < 12 {
-		op := meta.OpStat + meta.Op(s.IntN(int(s.rules.LastOp())))
+		op := meta.OpStat + meta.Op(s.IntN(int(meta.LastOp)))
 		if op.IsRead() != reads {
 			continue
 		}
@@ -276,5 +280,29 @@ func (s *script) request(op meta.Op) *meta.Request {
 		r.Start = rarely(s, 3, s.Uint64N(4))
 		r.Length = rarely(s, 3, s.Uint64N(4))
 	}
+	if s.rules >= meta.Rules8 {
+		s.addRules8(r)
+	}
 	return r
+}
+
+func (s *script) addRules8(r *meta.Request) {
+	r.Flags |= rarely(s, 3, meta.Whole<<s.IntN(9))
+	if r.Flags&meta.Whole == 0 {
+		r.Flags |= rarely(s, 4, meta.Abandon) | rarely(s, 4, meta.IfClosed)
+	}
+	if r.Session != 0 && r.Op.NeedsID() {
+		r.Unanswered = rarely(s, 8, r.ID/2)
+	}
+	switch r.Op {
+	case meta.OpRename:
+		r.RetainMode = meta.Governance
+		r.Until = int64(s.lastID/24+5) * 1e9
+	case meta.OpSetAttr:
+		r.Flags |= rarely(s, 3, meta.Override)
+	case meta.OpMoves:
+		r.Flags |= rarely(s, 2, meta.Arrivals)
+	case meta.OpUsage:
+		r.Flags |= rarely(s, 2, meta.WithHistory)
+	}
 }

@@ -41,7 +41,7 @@ var refusals = map[meta.Op]string{
 	meta.OpSetAttr:        "VERSION_MISMATCH RETAINED IS_DIRECTORY INVALID ACCESS_DENIED NOT_PERMITTED NO_SPACE PLACE_NEEDED NEEDS_HEAVY",
 	meta.OpSetXattr:       "VERSION_MISMATCH RETAINED NOT_PERMITTED ACCESS_DENIED EXISTS NO_ATTRIBUTE NO_SPACE",
 	meta.OpRemoveXattr:    "VERSION_MISMATCH RETAINED NOT_PERMITTED ACCESS_DENIED NO_ATTRIBUTE",
-	meta.OpRetain:         "VERSION_MISMATCH NOT_PERMITTED NOT_DIRECTORY INVALID RETAINED NEEDS_HEAVY",
+	meta.OpRetain:         "VERSION_MISMATCH NOT_PERMITTED INVALID RETAINED NEEDS_HEAVY",
 	meta.OpHold:           "VERSION_MISMATCH NOT_PERMITTED EXISTS NO_SPACE",
 	meta.OpUnhold:         "VERSION_MISMATCH NOT_PERMITTED NOT_FOUND",
 	meta.OpWatch:          "NOT_DIRECTORY NOT_FOUND NOT_PERMITTED ACCESS_DENIED NO_SPACE",
@@ -68,7 +68,7 @@ var refusals = map[meta.Op]string{
 	meta.OpSetGauge:       "NOT_PERMITTED",
 }
 
-// tables must each be seen to gain a record and, but for the globals, to lose one. The loss of a move record is left to testLimits.
+// tables must each be seen to gain a record and, but for the globals, to lose one. The loss of a move record is left to testLimits, and no arrival record is ever lost.
 const tables = "abcdeghjklnopqrstuwxyz"
 
 // situation is a kind of success that the generator must reach.
@@ -130,7 +130,7 @@ var situations = map[string]situation{
 		return slices.ContainsFunc(r.Events, func(e meta.Event) bool { return e.Detail.Flags&meta.Missed != 0 && e.Path == "d" })
 	},
 	"pending events": func(c *meta.Call, r *meta.Reply) bool { return c.Op == meta.OpChanges && r.More && len(r.Events) == 0 },
-	"a page across the switch": func(c *meta.Call, r *meta.Reply) bool {
+	"a page from an old cursor": func(c *meta.Call, r *meta.Reply) bool {
 		return c.Op == meta.OpChanges && c.Cursor < meta.SlotCursors && r.Cursor > meta.SlotCursors
 	},
 	"a page across a leap": func(c *meta.Call, r *meta.Reply) bool {
@@ -145,16 +145,30 @@ var situations = map[string]situation{
 	},
 	"an unlinked file":    func(_ *meta.Call, r *meta.Reply) bool { return r.Attr.Type == meta.TypeFile && r.Attr.Nlink == 0 },
 	"a removed directory": func(_ *meta.Call, r *meta.Reply) bool { return r.Attr.Type == meta.TypeDirectory && r.Attr.Nlink == 0 },
-	"a sealed file":       func(c *meta.Call, r *meta.Reply) bool { return c.Op == meta.OpCreate && r.Attr.RetainMode != 0 },
 	"a hidden digest":     func(_ *meta.Call, r *meta.Reply) bool { return r.Attr.Digest == meta.HiddenDigest },
-	"an open draft": func(c *meta.Call, r *meta.Reply) bool {
-		return c.Op == meta.OpSetAttr && r.Attr.Digest != meta.Digest{} && r.Attr.DefaultMode != 0
-	},
-	"a locked draft": func(_ *meta.Call, r *meta.Reply) bool {
-		return r.Attr.Digest != meta.Digest{} && r.Attr.DefaultMode != 0 && r.Attr.RetainMode != 0
+	"a used below 0":      func(_ *meta.Call, r *meta.Reply) bool { return r.Gauges != nil && r.Gauges.Used < 0 },
+	"trash of kind 4": func(_ *meta.Call, r *meta.Reply) bool {
+		return slices.ContainsFunc(r.Trash, func(t meta.Trashed) bool { return t.Kind == meta.OverwrittenAgain })
 	},
 	"the store of a held root": func(c *meta.Call, r *meta.Reply) bool {
 		return c.Op == meta.OpSetXattr && len(r.Attr.Holds) > 0 && r.Attr.Inode == meta.Root
+	},
+	"a Stat without its locator": func(c *meta.Call, r *meta.Reply) bool {
+		return c.Op == meta.OpStat && c.Flags&meta.NoLocator != 0 && c.Caller.Admin && r.Attr.Digest != meta.Digest{}
+	},
+	"a List without locators": flagged(meta.OpList, meta.NoLocator),
+	"a write's locator":       func(c *meta.Call, r *meta.Reply) bool { return c.Flags&meta.NoLocator != 0 && r.Attr.Locator != "" },
+	"an opened directory":     func(_ *meta.Call, r *meta.Reply) bool { return r.History != nil && r.History.Opened != 0 },
+	"an overwritten file":     func(_ *meta.Call, r *meta.Reply) bool { return r.History != nil && r.History.Overwritten != 0 },
+	"gauges and history":      func(_ *meta.Call, r *meta.Reply) bool { return r.History != nil && r.Gauges != nil },
+	"some of the arrivals": func(c *meta.Call, r *meta.Reply) bool {
+		return r.Moves != nil && len(r.Moves.Arrivals) > 0 && c.Cursor+uint64(len(r.Moves.Arrivals)) < r.Moves.Count
+	},
+	"the event of a Rename that retains": func(_ *meta.Call, r *meta.Reply) bool {
+		return slices.ContainsFunc(r.Events, func(e meta.Event) bool { return e.Detail.Op == meta.OpRename && e.Detail.Term != 0 })
+	},
+	"the event of a Rename that holds": func(_ *meta.Call, r *meta.Reply) bool {
+		return slices.ContainsFunc(r.Events, func(e meta.Event) bool { return e.Detail.Op == meta.OpRename && e.Detail.Text != "" })
 	},
 	"a deposit": func(c *meta.Call, r *meta.Reply) bool { return c.Op == meta.OpCreate && r.Vault.Inode != 0 },
 }
@@ -196,7 +210,7 @@ func (seen *coverage) add(run *coverage) {
 }
 
 func (seen *coverage) check(t *testing.T) {
-	wanted := append(slices.Sorted(maps.Keys(situations)), "a void decision", "a decision", tableChange('m', false))
+	wanted := append(slices.Sorted(maps.Keys(situations)), "a void decision", "a decision", tableChange('m', false), tableChange('v', false))
 	for op := meta.OpStat; op <= meta.LastOp; op++ {
 		for code := range strings.FieldsSeq("OK " + refusals[op]) {
 			wanted = append(wanted, op.String()+" "+code)
@@ -209,9 +223,13 @@ func (seen *coverage) check(t *testing.T) {
 	for _, table := range []byte(tables) {
 		wanted = append(wanted, tableChange(table, false), tableChange(table, table != 'g'))
 	}
+	wanted = append(wanted, wantedEncounters()...)
 	for _, name := range wanted {
-		if seen.counts[name] == 0 {
+		switch count := seen.counts[name]; {
+		case count == 0:
 			t.Errorf("the generator never reached: %s", name)
+		case count < 5:
+			t.Logf("the generator reached only %d times: %s", count, name)
 		}
 	}
 }
