@@ -13,9 +13,7 @@ import (
 )
 
 const (
-	// A stage takes rounds until they hold batchBytes, so that replies keep
-	// flowing while it catches up, and at most batchRounds, which fit one vote.
-	batchBytes  = 48 << 10
+	// batchRounds bounds the rounds that a worker takes at once.
 	batchRounds = 128
 	// stuckTicks is how long a machine may take to stop. A holder that is overtaken keeps its
 	// process, and would be of no use as a standby for as long as its last round hung.
@@ -112,13 +110,6 @@ func sizeOf(steps []*step) (bytes int) {
 		bytes += step.size
 	}
 	return bytes
-}
-
-func batchLength(waiting []*step) (n int) {
-	for size := 0; n < min(len(waiting), batchRounds) && size < batchBytes; n++ {
-		size += waiting[n].size
-	}
-	return n
 }
 
 func (s *seat) started(machine variant.Machine, from *wire.Certificate) {
