@@ -107,6 +107,7 @@ func TestAHiddenDigestIsShownAsSuch(t *testing.T) {
 
 func TestAHoldThatBreaksOffAsksToBeRepeated(t *testing.T) {
 	cell, _, s := startWithSession(t)
+	cell.Follow(meta.Rules7) // later ones protect a few links in the hold's own write
 	must(s.Create(t.Context(), "/f", 0o644, client.Content{}))
 	must(s.Link(t.Context(), "/f", "/g"))
 	cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {

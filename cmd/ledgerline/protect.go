@@ -128,7 +128,7 @@ func (p *protector) examine(name string) (found *meta.Attr, err error) {
 	case err != nil:
 	case inVault && p.request.Op == meta.OpRetain:
 		err = errNoOwnRetention
-	case p.locks() && !p.directoryOnly:
+	case p.locks() && !p.directoryOnly && p.mayLock(found): // or else the cell's refusal says more
 		err = p.checkLeavesNoneFree(dir)
 	}
 	return found, err
