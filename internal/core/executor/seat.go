@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// batchRounds bounds the rounds that a worker takes at once.
+	// A stage takes at most batchRounds, which fit one vote.
 	batchRounds = 128
 	// stuckTicks is how long a machine may take to stop. A holder that is overtaken keeps its
 	// process, and would be of no use as a standby for as long as its last round hung.
