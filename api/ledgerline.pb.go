@@ -3223,19 +3223,21 @@ func (x *SetXattrRequest) GetAs() *User {
 
 // NameRequest names an extended attribute or a legal hold.
 type NameRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	At            uint64                 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
-	Handle        uint64                 `protobuf:"varint,3,opt,name=handle,proto3" json:"handle,omitempty"`
-	Follow        bool                   `protobuf:"varint,4,opt,name=follow,proto3" json:"follow,omitempty"`
-	Name          string                 `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`
-	Override      bool                   `protobuf:"varint,6,opt,name=override,proto3" json:"override,omitempty"`
-	Session       uint64                 `protobuf:"varint,7,opt,name=session,proto3" json:"session,omitempty"`
-	RequestId     uint64                 `protobuf:"varint,8,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Fence         uint64                 `protobuf:"varint,9,opt,name=fence,proto3" json:"fence,omitempty"`
-	IfInode       uint64                 `protobuf:"varint,10,opt,name=if_inode,json=ifInode,proto3" json:"if_inode,omitempty"`
-	IfVersion     uint64                 `protobuf:"varint,11,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
-	As            *User                  `protobuf:"bytes,12,opt,name=as,proto3" json:"as,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Path      string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	At        uint64                 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	Handle    uint64                 `protobuf:"varint,3,opt,name=handle,proto3" json:"handle,omitempty"`
+	Follow    bool                   `protobuf:"varint,4,opt,name=follow,proto3" json:"follow,omitempty"`
+	Name      string                 `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`
+	Override  bool                   `protobuf:"varint,6,opt,name=override,proto3" json:"override,omitempty"`
+	Session   uint64                 `protobuf:"varint,7,opt,name=session,proto3" json:"session,omitempty"`
+	RequestId uint64                 `protobuf:"varint,8,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Fence     uint64                 `protobuf:"varint,9,opt,name=fence,proto3" json:"fence,omitempty"`
+	IfInode   uint64                 `protobuf:"varint,10,opt,name=if_inode,json=ifInode,proto3" json:"if_inode,omitempty"`
+	IfVersion uint64                 `protobuf:"varint,11,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
+	As        *User                  `protobuf:"bytes,12,opt,name=as,proto3" json:"as,omitempty"`
+	// For Hold, as in RetainRequest.
+	Stepwise      bool `protobuf:"varint,13,opt,name=stepwise,proto3" json:"stepwise,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3354,6 +3356,13 @@ func (x *NameRequest) GetAs() *User {
 	return nil
 }
 
+func (x *NameRequest) GetStepwise() bool {
+	if x != nil {
+		return x.Stepwise
+	}
+	return false
+}
+
 type RetainRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Path       string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -3363,15 +3372,18 @@ type RetainRequest struct {
 	RetainMode RetainMode             `protobuf:"varint,5,opt,name=retain_mode,json=retainMode,proto3,enum=ledgerline.v1.RetainMode" json:"retain_mode,omitempty"`
 	Until      *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=until,proto3" json:"until,omitempty"`
 	// With no mode, clear a default retention of an earlier release. None can be set.
-	AsDefault     bool   `protobuf:"varint,7,opt,name=as_default,json=asDefault,proto3" json:"as_default,omitempty"`
-	PeriodS       uint64 `protobuf:"varint,8,opt,name=period_s,json=periodS,proto3" json:"period_s,omitempty"`
-	Override      bool   `protobuf:"varint,9,opt,name=override,proto3" json:"override,omitempty"`
-	Session       uint64 `protobuf:"varint,10,opt,name=session,proto3" json:"session,omitempty"`
-	RequestId     uint64 `protobuf:"varint,11,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Fence         uint64 `protobuf:"varint,12,opt,name=fence,proto3" json:"fence,omitempty"`
-	IfInode       uint64 `protobuf:"varint,13,opt,name=if_inode,json=ifInode,proto3" json:"if_inode,omitempty"`
-	IfVersion     uint64 `protobuf:"varint,14,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
-	As            *User  `protobuf:"bytes,15,opt,name=as,proto3" json:"as,omitempty"`
+	AsDefault bool   `protobuf:"varint,7,opt,name=as_default,json=asDefault,proto3" json:"as_default,omitempty"`
+	PeriodS   uint64 `protobuf:"varint,8,opt,name=period_s,json=periodS,proto3" json:"period_s,omitempty"`
+	Override  bool   `protobuf:"varint,9,opt,name=override,proto3" json:"override,omitempty"`
+	Session   uint64 `protobuf:"varint,10,opt,name=session,proto3" json:"session,omitempty"`
+	RequestId uint64 `protobuf:"varint,11,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Fence     uint64 `protobuf:"varint,12,opt,name=fence,proto3" json:"fence,omitempty"`
+	IfInode   uint64 `protobuf:"varint,13,opt,name=if_inode,json=ifInode,proto3" json:"if_inode,omitempty"`
+	IfVersion uint64 `protobuf:"varint,14,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
+	As        *User  `protobuf:"bytes,15,opt,name=as,proto3" json:"as,omitempty"`
+	// A file with links in very many directories is refused with TOO_MANY_LINKS. An administrator with uid 0 can then
+	// repeat the call with this. The lock then shows before all its paths are protected, so repeat it until it is answered.
+	Stepwise      bool `protobuf:"varint,16,opt,name=stepwise,proto3" json:"stepwise,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3509,6 +3521,13 @@ func (x *RetainRequest) GetAs() *User {
 		return x.As
 	}
 	return nil
+}
+
+func (x *RetainRequest) GetStepwise() bool {
+	if x != nil {
+		return x.Stepwise
+	}
+	return false
 }
 
 type ChangesRequest struct {
@@ -5779,7 +5798,7 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\bif_inode\x18\r \x01(\x04R\aifInode\x12\x1d\n" +
 	"\n" +
 	"if_version\x18\x0e \x01(\x04R\tifVersion\x12#\n" +
-	"\x02as\x18\x0f \x01(\v2\x13.ledgerline.v1.UserR\x02as\"\xbf\x02\n" +
+	"\x02as\x18\x0f \x01(\v2\x13.ledgerline.v1.UserR\x02as\"\xdb\x02\n" +
 	"\vNameRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
@@ -5795,7 +5814,8 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	" \x01(\x04R\aifInode\x12\x1d\n" +
 	"\n" +
 	"if_version\x18\v \x01(\x04R\tifVersion\x12#\n" +
-	"\x02as\x18\f \x01(\v2\x13.ledgerline.v1.UserR\x02as\"\xd5\x03\n" +
+	"\x02as\x18\f \x01(\v2\x13.ledgerline.v1.UserR\x02as\x12\x1a\n" +
+	"\bstepwise\x18\r \x01(\bR\bstepwise\"\xf1\x03\n" +
 	"\rRetainRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
@@ -5816,7 +5836,8 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\bif_inode\x18\r \x01(\x04R\aifInode\x12\x1d\n" +
 	"\n" +
 	"if_version\x18\x0e \x01(\x04R\tifVersion\x12#\n" +
-	"\x02as\x18\x0f \x01(\v2\x13.ledgerline.v1.UserR\x02as\"\xd1\x01\n" +
+	"\x02as\x18\x0f \x01(\v2\x13.ledgerline.v1.UserR\x02as\x12\x1a\n" +
+	"\bstepwise\x18\x10 \x01(\bR\bstepwise\"\xd1\x01\n" +
 	"\x0eChangesRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +

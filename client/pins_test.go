@@ -25,6 +25,13 @@ func linkEverywhere(t *testing.T, s *client.Session) {
 	}
 }
 
+// startWithSteps returns a cell that takes a step for each link of any file. Rules 8 do so only for hundreds.
+func startWithSteps(t *testing.T) *gatewaytest.Cell {
+	cell := gatewaytest.Start(t, 1)
+	cell.Follow(meta.Rules7)
+	return cell
+}
+
 func expectMoves(t *testing.T, s *client.Session, code meta.Code) {
 	t.Helper()
 	for _, dir := range linkedDirectories {
@@ -76,7 +83,7 @@ func TestAUsersRetentionProtectsThePathOfEveryLink(t *testing.T) {
 
 func TestALockWhosePinsBreakOffIsFinishedBeforeItIsConfirmed(t *testing.T) {
 	for _, fate := range []gatewaytest.Fate{gatewaytest.Overloaded, gatewaytest.NoMajority, gatewaytest.Doubted} {
-		cell := gatewaytest.Start(t, 1)
+		cell := startWithSteps(t)
 		u, ctx := join(t, cell, gatewaytest.Admin, ample), t.Context()
 		linkEverywhere(t, u.Session)
 		atNth(cell, meta.OpPin, 2, func() gatewaytest.Fate { return fate })
@@ -89,7 +96,7 @@ func TestALockWhosePinsBreakOffIsFinishedBeforeItIsConfirmed(t *testing.T) {
 }
 
 func TestAHoldThatIsRepeatedWithoutASessionIsFinished(t *testing.T) {
-	cell := gatewaytest.Start(t, 1)
+	cell := startWithSteps(t)
 	u, ctx := join(t, cell, gatewaytest.Admin, ample), t.Context()
 	linkEverywhere(t, u.Session)
 	atNth(cell, meta.OpPin, 1, func() gatewaytest.Fate { return gatewaytest.Overloaded })
@@ -101,7 +108,7 @@ func TestAHoldThatIsRepeatedWithoutASessionIsFinished(t *testing.T) {
 }
 
 func TestAHoldThatIsPlacedWhileAnotherIsLiftedKeepsEveryPath(t *testing.T) {
-	cell := gatewaytest.Start(t, 1)
+	cell := startWithSteps(t)
 	u, ctx := join(t, cell, gatewaytest.Admin, ample), t.Context()
 	linkEverywhere(t, u.Session)
 	must(u.Hold(ctx, "/d0/f", "case"))
@@ -115,7 +122,7 @@ func TestAHoldThatIsPlacedWhileAnotherIsLiftedKeepsEveryPath(t *testing.T) {
 }
 
 func TestAHeldLinkThatIsTooDeepCannotBeRaised(t *testing.T) {
-	u, ctx := join(t, gatewaytest.Start(t, 1), gatewaytest.Admin, ample), t.Context()
+	u, ctx := join(t, startWithSteps(t), gatewaytest.Admin, ample), t.Context()
 	half := strings.Repeat("/d", meta.MaxSteps/2+2)
 	must(u.MkdirAll(ctx, "/upper"+half, 0o755))
 	must(u.MkdirAll(ctx, "/lower"+half, 0o755))
@@ -157,7 +164,7 @@ func TestNoDefaultRetentionIsSetAndAVaultTakesItsPlace(t *testing.T) {
 }
 
 func TestAnOwnerCannotKeepAHoldFromBeingLifted(t *testing.T) {
-	cell, ctx := gatewaytest.Start(t, 1), t.Context()
+	cell, ctx := startWithSteps(t), t.Context()
 	admin, ada := join(t, cell, gatewaytest.Admin, ample), join(t, cell, gatewaytest.User, ample)
 	linkEverywhere(t, ada.Session)
 	must(admin.Hold(ctx, "/d0/f", "case"))
@@ -172,7 +179,7 @@ func TestAnOwnerCannotKeepAHoldFromBeingLifted(t *testing.T) {
 }
 
 func TestAnOwnersRetentionPinsNothingThatAnUnholdHasFreed(t *testing.T) {
-	cell, ctx := gatewaytest.Start(t, 1), t.Context()
+	cell, ctx := startWithSteps(t), t.Context()
 	admin, ada := join(t, cell, gatewaytest.Admin, ample), join(t, cell, gatewaytest.User, ample)
 	linkEverywhere(t, ada.Session)
 	must(admin.Hold(ctx, "/d0/f", "case"))
@@ -215,7 +222,7 @@ func TestARetentionThatAnOperatorMovesProtectsItsPathThoughItsParentMovesAtOnce(
 }
 
 func TestARetriedHoldOrUnholdGetsItsFirstAnswerOnceTheFileIsGone(t *testing.T) {
-	u, ctx := join(t, gatewaytest.Start(t, 1), gatewaytest.Admin, ample), t.Context()
+	u, ctx := join(t, startWithSteps(t), gatewaytest.Admin, ample), t.Context()
 	linkEverywhere(t, u.Session)
 	file, own := must(u.Hold(ctx, "/d0/f", "case")), u.ownSession(t)
 	hold := meta.Request{Op: meta.OpHold, Path: "/d0/f", Name: "case", Session: own, ID: 1}
@@ -234,7 +241,7 @@ func TestARetriedHoldOrUnholdGetsItsFirstAnswerOnceTheFileIsGone(t *testing.T) {
 func TestARetriedUnholdGetsItsFirstAnswerThoughTheHoldIsBack(t *testing.T) {
 	lift := meta.Request{Op: meta.OpUnhold, Path: "/d0/f", Name: "case"}
 	for _, rivals := range []int{0, len(linkedDirectories)} {
-		cell := gatewaytest.Start(t, 1)
+		cell := startWithSteps(t)
 		u, ctx := join(t, cell, gatewaytest.Admin, ample), t.Context()
 		linkEverywhere(t, u.Session)
 		must(u.Hold(ctx, "/d0/f", "case"))
@@ -258,7 +265,7 @@ func TestARetriedUnholdGetsItsFirstAnswerThoughTheHoldIsBack(t *testing.T) {
 
 func TestAnUnholdIsFinishedThoughItsRetryRecordGoes(t *testing.T) {
 	for _, op := range []meta.Op{meta.OpKeepAlive, meta.OpCloseSession, meta.OpNonce} {
-		cell := gatewaytest.Start(t, 1)
+		cell := startWithSteps(t)
 		u, ctx := join(t, cell, gatewaytest.Admin, ample), t.Context()
 		linkEverywhere(t, u.Session)
 		must(u.Hold(ctx, "/d0/f", "case"))

@@ -27,14 +27,15 @@ const (
 
 var errUnsettled = errors.New("its entries keep changing, so some may have been missed; stop whoever writes there, and run the command again")
 
-// protectFlag adds -r and --directory-only to hold or retain, and returns the way to send their request for some paths.
+// protectFlag adds the flags that hold and retain share, and returns the way to send their request for some paths.
 func protectFlag(cmd *cobra.Command) func(in *invocation, paths []string, request meta.Request) error {
 	recursive := cmd.Flags().BoolP("recursive", "r", false, "also change all that is now beneath a directory, following no symlink there")
 	alone := cmd.Flags().Bool("directory-only", false, "lock a directory itself, though that leaves the files in it free")
 	cmd.MarkFlagsMutuallyExclusive("recursive", "directory-only")
+	stepwise := cmd.Flags().Bool("stepwise", false, "also lock a file whose links are in too many directories to protect at once; repeat the command if it breaks off")
 	progressFlag(cmd)
 	return func(in *invocation, paths []string, request meta.Request) error {
-		p := &protector{invocation: in, bulk: in.session.Bulk(), request: request, directoryOnly: *alone, progress: newReport(in, cmd, "changed")}
+		p := &protector{invocation: in, bulk: in.session.Bulk(), request: request, directoryOnly: *alone, stepwise: *stepwise, progress: newReport(in, cmd, "changed")}
 		if *recursive || p.repeats() {
 			return adviseRepeating(p.progress.end(p.changeTrees(paths)))
 		}
@@ -42,7 +43,7 @@ func protectFlag(cmd *cobra.Command) func(in *invocation, paths []string, reques
 	}
 }
 
-// adviseRepeating replaces the advice to check the result, since a lock shows before all its paths are protected.
+// adviseRepeating replaces the advice to check the result, since a lock that is placed or lifted in steps shows while some of its paths are free.
 func adviseRepeating(err error) error {
 	if !errors.Is(err, meta.OutcomeUnknown) {
 		return err
@@ -58,6 +59,8 @@ type protector struct {
 	progress *report
 	// directoryOnly says that the user knows a directory's lock to leave its files free.
 	directoryOnly bool
+	// stepwise says that the user accepts a lock which shows before all its paths are protected.
+	stepwise bool
 	// changed says that some request of a recursive run has taken effect.
 	changed atomic.Bool
 	// failed counts the paths that a recursive run could not change, and first says why one could not.
@@ -105,7 +108,7 @@ func (p *protector) sendFor(name string) (*meta.Reply, error) {
 			return nil, err
 		}
 		request.IfInode = found.Inode
-		reply, err := p.session.Do(p.ctx, new(request))
+		reply, err := p.send(p.ctx, p.session.Do, request)
 		if !errors.Is(err, meta.VersionMismatch) || pass == maxPasses {
 			return reply, err
 		}
@@ -336,7 +339,7 @@ func (p *protector) change(ctx context.Context, e *walk.Entry) error {
 	if p.leavesAlone(&e.Attr) {
 		return nil
 	}
-	reply, err := p.bulk.Do(ctx, &request)
+	reply, err := p.send(ctx, p.bulk.Do, request)
 	switch {
 	case err == nil && p.repeats(): // which has changed no attribute
 	case err == nil:

@@ -31,10 +31,11 @@ These were weighed, and none was built.
 | No directory moves while any lock is unfinished | An owner whose `Retain` breaks off would stop everybody's renames. |
 | Attributes hide a lock until it is whole | A file would be `RETAINED` with no lock to be seen, and nothing records how far a retention has come. |
 
-## Verdict
+## Fix
 
-Open. No confirmed lock lacks a path, and the command says that it must be repeated.
+[Rules 8](../rules-8.md#a-lock-protects-every-path-in-one-write-j46) take the second row. Its objection falls once a file beyond the bound is refused: the steps then happen only where an operator has asked for them with `--stepwise`, or lifts a hold that was placed so.
+The command sends that flag only after a refusal, because rules 7 lack it.
 
 ## Test
 
-The known test `client.TestALockThatShowsProtectsEveryPath`.
+`client.TestALockThatShowsProtectsEveryPath`, which fails under rules 7, the two tests beside it, and `ledgerline.TestAFileWithVeryManyPathsIsLockedOnlyStepwise`. The tests of the gateway's steps run under rules 7, where four links are enough to need them.

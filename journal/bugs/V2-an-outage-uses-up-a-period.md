@@ -24,10 +24,10 @@ A file that was eight seconds from settling at an outage of an hour then got its
 - The list has no bound. Stalls lose lease time too, and to drop a record changes the `until` of files that have settled.
 - Every `Stat` in a vault would search it, so each variant needs a new index that its views share, and backups a new kind of gauge. That is too much for an amendment just before a release.
 
-## Verdict
+## Fix
 
-Open. A period is short by at most the outage, and the file is kept for at least the period from its deposit.
+The first argument above was right, and asked too much. A period that is too long loses nothing, so [rules 8](../rules-8.md#an-outage-no-longer-uses-up-a-period-v2) lengthen it by every outage. A period that has ended in both times stays ended, since neither ever falls.
 
 ## Test
 
-The known script `V2-an-outage-uses-up-a-deposits-period`.
+The conformance cases of §11 on a file's two ends. A script on the real programs, with an outage of 42 s in a period of 40, failed under rules 7 and passes under rules 8.

@@ -9,7 +9,7 @@ import (
 )
 
 // pinning holds back the answer to a write that changes a lock, until the paths of all the file's links
-// have followed. Each takes a request of its own (spec/SPEC.md §17). It belongs to the actor.
+// have followed. If its reach is too wide, each takes a request of its own (spec/SPEC.md §17). It belongs to the actor.
 //
 // Unlike other follow-ups it starts after the write has had an effect, so it never ends with a refusal.
 type pinning struct {

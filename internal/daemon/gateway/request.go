@@ -21,6 +21,7 @@ var (
 	flagFields = map[protoreflect.Name]meta.Flags{
 		"follow": meta.Follow, "no_replace": meta.NoReplace, "exchange": meta.Exchange, "must_exist": meta.MustExist,
 		"override": meta.Override, "as_default": meta.Default, "created": meta.Created, "with_xattrs": meta.WithXattrs,
+		"stepwise": meta.Stepwise,
 	}
 	accessFields = map[protoreflect.Name]meta.Access{"read": meta.Read, "write": meta.Write}
 	setFields    = map[protoreflect.Name]meta.Set{
