@@ -141,9 +141,10 @@ func (m *machine) Prepare(round *variant.Round) (variant.Plan, error) {
 		err = m.guessWrites(p, round)
 	}
 	if err == nil && round.Purge {
+		unapplied := p.base - min(p.base, m.history.Latest().Base)
 		p.purge = newGuess()
 		p.purge.tx.Guess(p.pin, nil)
-		err = rules.RehearsePurge(&p.purge.tx, rules.ClockOf(round))
+		err = rules.RehearsePurge(&p.purge.tx, rules.ClockOf(round), unapplied)
 	}
 	p.gatherReplies()
 	p.seal()

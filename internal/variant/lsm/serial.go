@@ -24,8 +24,8 @@ type serialStage struct {
 func (s *serialStage) run() error {
 	tx := &s.enter(nil).tx
 	rules.Genesis(tx, rules.ClockOf(s.round))
+	rules.NoteSwitch(tx, rules.ClockOf(s.round))
 	s.Commit(tx, 0)
-	rules.GiveSlots(tx, rules.ClockOf(s.round), func() { s.Commit(tx, 0) })
 	s.decide(tx)
 	err := s.purge()
 	if err != nil {

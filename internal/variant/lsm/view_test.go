@@ -42,32 +42,23 @@ func (b *bench) expectRead(view variant.View, call meta.Call, want meta.Code) {
 	}
 }
 
-func TestAReadFollowsTheRulesOfItsView(t *testing.T) {
-	b := newBench(t)
-	before, _ := b.viewAfter(meta.Rules5, meta.Request{Op: meta.OpWatch})
-	after, _ := b.viewAfter(meta.Rules6)
-	call := meta.Call{Caller: meta.Caller{Name: "root"}, Request: meta.Request{Op: meta.OpChanges, Cursor: 1000}}
-	b.expectRead(before, call, meta.Invalid)
-	b.expectRead(after, call, meta.CursorExpired)
-}
-
 func TestAViewKeepsAnOrphansHolders(t *testing.T) {
 	const first, second, file = 2, 3, 4
 	b := newBench(t)
 	session := meta.Request{Op: meta.OpOpenSession, TTL: 1000}
-	b.viewAfter(meta.Rules5, session, session,
+	b.viewAfter(meta.NewestRules, session, session,
 		meta.Request{Op: meta.OpCreate, Path: "/file"},
 		meta.Request{Op: meta.OpOpen, At: file, Session: first, ID: 1},
 		meta.Request{Op: meta.OpUnlink, Path: "/file"},
 	)
-	held, out := b.viewAfter(meta.Rules5,
+	held, out := b.viewAfter(meta.NewestRules,
 		meta.Request{Op: meta.OpOpen, At: file, Session: second, ID: 1},
 		meta.Request{Op: meta.OpCloseSession, Session: first},
 	)
 	// The reply to Open ends with the handle.
 	opened := out.Reply(0)
 	handle := binary.BigEndian.Uint64(opened[len(opened)-8:])
-	unheld, _ := b.viewAfter(meta.Rules5, meta.Request{Op: meta.OpClose, Session: second, ID: 2, Handle: handle})
+	unheld, _ := b.viewAfter(meta.NewestRules, meta.Request{Op: meta.OpClose, Session: second, ID: 2, Handle: handle})
 	call := meta.Call{Caller: meta.Caller{Name: "root"}, Request: meta.Request{Op: meta.OpStat, At: file}}
 	b.expectRead(held, call, meta.OK)
 	b.expectRead(unheld, call, meta.NotFound)

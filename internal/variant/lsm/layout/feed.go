@@ -6,8 +6,6 @@ import "ledgerline/meta"
 const MostEventsInWrite = 4
 
 // Feed is the numbers of a watch record. Its events run from First up to but not including Next.
-//
-// A feed of rules 5 has no slot and two zero stretches, so its cursors are its sequences.
 type Feed struct {
 	Number, First, Next uint64
 	Slot                uint64
@@ -34,27 +32,20 @@ func (f *Feed) stretches(yield func(s stretch, end uint64) bool) {
 	}
 }
 
-// ContinueIn gives a feed of rules 5 a slot. The events that it has keep their cursors.
-func (f *Feed) ContinueIn(slot uint64) {
-	f.Slot = slot
-	f.present = stretch{f.Next, slot * meta.SlotCursors}
-}
-
 // BeginIn gives a new feed a slot.
 func (f *Feed) BeginIn(slot uint64) {
-	f.ContinueIn(slot)
+	f.Slot = slot
+	f.present = stretch{f.Next, slot * meta.SlotCursors}
 	f.former = f.present
 }
 
 // Jump takes the cursor of the next event past all that rounds which were lost before a leap can have given out.
-func (f *Feed) Jump(leap uint64, rules meta.Rules) {
+func (f *Feed) Jump(leap uint64) {
 	least := f.Slot*meta.SlotCursors + MostEventsInWrite*leap
-	if f.Slot == 0 || f.CursorOf(f.Next) >= least {
+	if f.CursorOf(f.Next) >= least {
 		return
 	}
-	if rules >= meta.Rules7 {
-		f.older = f.olderAfterJump()
-	}
+	f.older = f.olderAfterJump()
 	f.former = f.present
 	f.present = stretch{f.Next, least - f.Next}
 }

@@ -37,6 +37,7 @@ const (
 	Sessions     Table = 's'
 	Trash        Table = 't'
 	Shares       Table = 'u'
+	Arrivals     Table = 'v'
 	Watches      Table = 'w'
 	Xattrs       Table = 'x'
 	XattrValues  Table = 'y'
@@ -84,6 +85,7 @@ var formats = [256]format{
 	Sessions:     {major: true, live: true},
 	Trash:        {minorBytes: 8, scanned: true},
 	Shares:       {live: true},
+	Arrivals:     {major: true, live: true},
 	Watches:      {major: true, minorBytes: 1, live: true},
 	Xattrs:       {major: true, scanned: true},
 	XattrValues:  {major: true},

@@ -31,6 +31,7 @@ const (
 	HasLastPinned
 	HasOverwritten
 	HasFilled
+	HasOpened
 )
 
 // Access is what decides who may use an inode.
@@ -111,6 +112,8 @@ type Node struct {
 	Overwritten uint64
 	// Filled is the last write that gave an empty member contents while it was under a hold.
 	Filled uint64
+	// Opened is the wall time at which a directory may last have let more users in.
+	Opened int64
 }
 
 // SecondFor returns the field that says until when a directory is anchored in a mode other than 0.
@@ -126,6 +129,9 @@ func (n *Node) IsDirectory() bool { return n.Type == meta.TypeDirectory }
 
 // IsOrphan reports whether the inode has no place.
 func (n *Node) IsOrphan() bool { return n.Account != 0 }
+
+// IsPart reports whether the inode is a deposit that its writer has not finished.
+func (n *Node) IsPart() bool { return n.IsMember && n.State == Abandoned }
 
 // IsShared reports whether the inode's entries are stubs.
 func (n *Node) IsShared() bool { return n.Links != 0 }
@@ -270,6 +276,8 @@ func (n *Node) parsePart(part Parts, in *Reader) {
 		n.Overwritten = in.Uint()
 	case HasFilled:
 		n.Filled = in.Uint()
+	case HasOpened:
+		n.Opened = in.Int()
 	}
 }
 
@@ -308,7 +316,8 @@ func (n *Node) parts() Parts {
 		HasAnchor.when(n.GovernanceSecond|n.ComplianceSecond|n.FirstPinned != 0 || n.IsDraft) |
 		HasLastPinned.when(n.LastPinned != n.FirstPinned) |
 		HasOverwritten.when(n.Overwritten != 0) |
-		HasFilled.when(n.Filled != 0)
+		HasFilled.when(n.Filled != 0) |
+		HasOpened.when(n.Opened != 0)
 }
 
 // Encode returns the node as a new value.
@@ -368,6 +377,8 @@ func (n *Node) appendPart(part Parts, out Writer) Writer {
 		return out.Uint(n.Overwritten)
 	case HasFilled:
 		return out.Uint(n.Filled)
+	case HasOpened:
+		return out.Int(n.Opened)
 	}
 	return out.Uint(n.Account)
 }

@@ -162,6 +162,9 @@ type Retry struct {
 	Reply         []byte
 }
 
+// RetryKey returns the key of the slot that a request ID has.
+func RetryKey(session, id uint64) Key { return Retries.Pair(session, id%meta.RetrySlots) }
+
 // ParseRetry reads a retry record. One that does not exist has ID 0.
 func ParseRetry(value []byte) Retry {
 	in := Reader{value}
@@ -231,10 +234,7 @@ func (r *Reader) skipWatcher() {
 // Encode returns the record.
 func (w Watch) Encode() []byte {
 	out := NewWriter(56 + len(w.Watcher) + len(w.older)).Uint(w.Number).Uint(w.First).Uint(w.Next).Raw(w.Watcher)
-	if w.Slot != 0 {
-		out = out.Uint(w.Slot).stretch(w.former).stretch(w.present).Raw(w.older)
-	}
-	return out
+	return out.Uint(w.Slot).stretch(w.former).stretch(w.present).Raw(w.older)
 }
 
 // EncodeWatcher returns the middle of a caller's watch record.
@@ -298,7 +298,25 @@ func (j Job) Encode() []byte {
 	return out.Uint(j.Position.Directory).String(j.Position.Name).Uint(j.Origin.Directory).String(j.Origin.Name).Raw(j.Body)
 }
 
-// ParseUint reads a record that is one number: a name's shares, a move, or the length of a large xattr.
+// Arrival says that an inode was given a place in a directory.
+type Arrival struct{ Inode, Directory uint64 }
+
+// ArrivalKey returns the key of the slot that an arrival's sequence has.
+func ArrivalKey(sequence uint64) Key { return Arrivals.Of(1 + (sequence-1)%meta.KeptArrivals) }
+
+// ParseArrival reads an arrival record other than the count.
+func ParseArrival(value []byte) Arrival {
+	in := Reader{value}
+	in.Uint()
+	return Arrival{in.Uint(), in.Uint()}
+}
+
+// Encode returns the record.
+func (a Arrival) Encode(sequence uint64) []byte {
+	return NewWriter(16).Uint(sequence).Uint(a.Inode).Uint(a.Directory)
+}
+
+// ParseUint reads a record that is one number: a name's shares, a move, the arrival count, or the length of a large xattr.
 func ParseUint(value []byte) uint64 {
 	in := Reader{value}
 	return in.Uint()

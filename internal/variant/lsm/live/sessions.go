@@ -22,6 +22,8 @@ type session struct {
 	retries slots
 	handles handleTable
 	leases  numberSet
+	// retryIDs is nil until a write frees some of many retry records.
+	retryIDs retryIDs
 }
 
 var blankSession session
@@ -101,6 +103,9 @@ func (t *Tables) adopt(number uint64, s *session, record layout.Session) {
 func (t *Tables) setRetry(number, slot uint64, value []byte) {
 	s := t.session(number)
 	old := s.retries.exchange(slot, value)
+	if s.retryIDs != nil {
+		s.retryIDs.follow(old, value)
+	}
 	t.charge(number, s, RetryUnits, retryUnits(value)-retryUnits(old))
 }
 
@@ -120,8 +125,8 @@ func (t *Tables) setHandle(number, handle uint64, value []byte) {
 	t.charge(number, s, Handles, count(value)-count(old))
 }
 
-// Attempt is a write's session, and its request ID if it needs one.
-type Attempt struct{ Session, ID uint64 }
+// Attempt is a write's session, and its request ID and lowest unanswered ID if it has them.
+type Attempt struct{ Session, ID, Unanswered uint64 }
 
 // Admits reports whether an attempt is new and meets none of the refusals that are common to writes (§6), and none of the denied facts is true of its claimant.
 func (t *Tables) Admits(attempt Attempt, claimant Claimant, denied Standing) bool {
@@ -134,12 +139,17 @@ func (t *Tables) Admits(attempt Attempt, claimant Claimant, denied Standing) boo
 		return standing&denied == 0
 	}
 	kept := s.retries.find(attempt.ID % meta.RetrySlots)
-	hasRoom := standing&Overdrawn == 0 && (kept.value != nil || standing&OutOf(RetryUnits) == 0)
+	// Freeing may empty the slot, but otherwise only makes room.
+	replaces := kept.value != nil && kept.head >= attempt.Unanswered
+	hasRoom := standing&Overdrawn == 0 && (replaces || standing&OutOf(RetryUnits) == 0)
 	return hasRoom && attempt.ID > max(s.floor, kept.head)
 }
 
 // DeadlineOf returns a session's deadline.
 func (t *Tables) DeadlineOf(session uint64) uint64 { return t.sessionOrBlank(session).deadline }
+
+// FloorOf returns a session's floor.
+func (t *Tables) FloorOf(session uint64) uint64 { return t.sessionOrBlank(session).floor }
 
 // SessionsAbove returns the lowest sessions of any kind above a number.
 func (t *Tables) SessionsAbove(number uint64, limit int) []uint64 {

@@ -16,11 +16,11 @@ const Classes = 2
 // Watcher is what no event changes of a watch record.
 type Watcher struct {
 	meta.Caller
-	Feed, Slot uint64
+	Slot uint64
 }
 
 // Settings are the parts that seldom change of records that change all the time: who watches, which directories have
-// accounts, the longest term, the leap and two gauges. A change replaces them, so one comparison of pointers checks all that a write learned here.
+// accounts, the longest term, the leap and three gauges. A change replaces them, so one comparison of pointers checks all that a write learned here.
 type Settings struct {
 	watchers *btree.Map[uint64, [Classes]*Watcher]
 	accounts *btree.Set[uint64]
@@ -30,9 +30,10 @@ type Settings struct {
 	LongestTerm uint64
 	// Leap is the same in every round of a machine, so reads may use it too.
 	Leap uint64
-	// SpanMillis and Room are the gauges of those names.
+	// SpanMillis, Room and Switched are the gauges of those names. Switched is the same in every view of rules 8.
 	SpanMillis uint64
 	Room       int64
+	Switched   int64
 }
 
 func newSettings() *Settings {
@@ -73,14 +74,6 @@ func (s *Settings) WatchesOf(name string, limit int) (keys []layout.Key) {
 		}
 	}
 	return keys
-}
-
-// LacksSlots reports whether there are watch records of rules 5. Either all are such, or none is.
-func (s *Settings) LacksSlots() bool {
-	for _, watcher := range s.Watches {
-		return watcher.Slot == 0
-	}
-	return false
 }
 
 // FreeSlot returns the lowest slot that no watch record has.
@@ -136,6 +129,8 @@ func (t *Tables) followGauge(gauge layout.Gauge, figure int64) {
 		t.replaceSettings(func(s *Settings) { s.SpanMillis = uint64(figure) })
 	case layout.Gauge{Kind: meta.GaugeRoom}:
 		t.replaceSettings(func(s *Settings) { s.Room = figure })
+	case layout.Gauge{Kind: meta.GaugeSwitched}:
+		t.replaceSettings(func(s *Settings) { s.Switched = figure })
 	}
 }
 
@@ -151,7 +146,7 @@ func (t *Tables) followWatch(key layout.Key, old, value []byte) {
 		watchers[key.Minor] = nil
 	}
 	if value != nil {
-		watchers[key.Minor] = &Watcher{is.Caller(), is.Number, is.Slot}
+		watchers[key.Minor] = &Watcher{is.Caller(), is.Slot}
 		t.countByName(watchers[key.Minor].Name, Watches, +1)
 	}
 	t.replaceSettings(func(s *Settings) {

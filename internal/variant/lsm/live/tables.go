@@ -38,6 +38,10 @@ type Tables struct {
 	names    map[string]*name
 	total    use
 	cache    cacheIndex
+	// spareRetries is the total below which nobody lacks retry units.
+	spareRetries int
+	// arrivals has the records by slot, each under the lock of its stripe. Writes take the slots in turn, so they seldom wait for memory.
+	arrivals *[1 + meta.KeptArrivals][]byte
 
 	allSessions, endedSessions, endedFeeds btree.Set[uint64]
 	// Jobs can be large, so only their numbers are here.
@@ -72,6 +76,7 @@ func New() *Tables {
 	for i := range t.stripes {
 		t.stripes[i] = stripe{plain: map[plainKey][]byte{}}
 	}
+	t.arrivals = new([1 + meta.KeptArrivals][]byte)
 	t.cache.bans = map[string]int{}
 	t.settings.Store(newSettings())
 	return t
@@ -126,7 +131,15 @@ func (t *Tables) Get(key layout.Key) []byte {
 		}
 		return numbers
 	}
+	if isArrivalSlot(key) {
+		return t.arrivals[key.Major]
+	}
 	return t.stripe(key.Major).getPlain(key)
+}
+
+// isArrivalSlot leaves a key beyond the last slot to the plain records, since a store keeps whatever it is given.
+func isArrivalSlot(key layout.Key) bool {
+	return key.Table == layout.Arrivals && key.Major <= meta.KeptArrivals
 }
 
 // Set puts a live record, or with nil deletes it. It keeps the value.
@@ -149,6 +162,10 @@ func (t *Tables) setInStripe(key layout.Key, value []byte) {
 	s := t.stripe(key.Major)
 	t.lockOf(key.Major).Lock()
 	defer t.lockOf(key.Major).Unlock()
+	if isArrivalSlot(key) {
+		t.arrivals[key.Major] = value
+		return
+	}
 	switch key.Table {
 	case layout.Sessions:
 		t.setSession(key.Major, value)

@@ -19,8 +19,9 @@ func (r *request) setAttr() {
 		return
 	}
 	if r.Set == 0 {
-		if r.hasRules6() && r.abandons(subject) {
-			subject.State = layout.Abandoned
+		declared := r.declaredState(subject)
+		if declared != subject.State {
+			subject.State = declared
 			r.putNode(subject)
 		}
 		r.replyAttr(subject)
@@ -28,7 +29,10 @@ func (r *request) setAttr() {
 	}
 	owner := r.owns(subject.Access)
 	writable := r.may(toWrite, subject.Access) || subject.handle&meta.Write != 0
-	r.refuse(meta.Retained, r.isProtectedFromChange(subject))
+	isProtected := r.isProtectedFromChange(subject)
+	reclassifies := isProtected && r.mayReclassify(subject)
+	r.refuse(meta.Retained, isProtected && !reclassifies)
+	r.refuse(meta.NotPermitted, reclassifies && r.gives(meta.SetMode) && r.Mode&^subject.Mode&(setuid|setgid) != 0)
 	r.refuse(meta.IsDirectory, r.gives(resizing) && subject.IsDirectory())
 	r.refuse(meta.Invalid, r.gives(resizing) && subject.Type != meta.TypeFile)
 	r.refuse(meta.AccessDenied, r.gives(resizing) && !writable)
@@ -38,9 +42,9 @@ func (r *request) setAttr() {
 	r.refuse(meta.NotPermitted, r.gives(meta.SetMode) && !owner)
 	r.refuse(meta.Invalid, r.gives(meta.SetMode) && subject.Type == meta.TypeSymlink)
 	r.refuse(meta.NotPermitted, r.gives(meta.SetAtime) && !owner)
-	r.refuse(meta.NotPermitted, r.gives(meta.SetMtime) && !owner && !(r.hasRules6() && r.gives(meta.SetContent)))
+	r.refuse(meta.NotPermitted, r.gives(meta.SetMtime) && !owner && !r.gives(meta.SetContent))
 	r.refuse(meta.AccessDenied, r.gives(meta.SetAtimeNow|meta.SetMtimeNow) && !owner && !writable)
-	r.refuse(meta.Retained, r.hasRules6() && r.gives(resizing) && r.shownDefault(&subject.Node).mode != 0)
+	r.refuse(meta.Retained, r.gives(resizing) && shownDefault(&subject.Node).mode != 0)
 	if r.refused() {
 		return
 	}
@@ -49,32 +53,76 @@ func (r *request) setAttr() {
 	if r.gives(resizing) {
 		wasEmpty := subject.Size == 0
 		r.resize(subject)
-		if r.hasRules7() && wasEmpty && subject.Size != 0 && subject.IsMember && subject.way.hasHold() {
+		if wasEmpty && subject.Size != 0 && subject.IsMember && subject.way.hasHold() {
 			subject.Filled = r.number()
 		}
 		if subject.State == layout.Closed {
 			subject.State = layout.Plain
 		}
-		// The writer that closes has finished, and no other may change what it stored.
-		r.seal(subject, r.Op != meta.OpClose && subject.handle&meta.Write != 0)
 	}
-	if subject.State == layout.Abandoned && (r.gives(resizing) || r.gives(meta.SetMode) && subject.Mode == 0) {
+	if subject.IsPart() && (r.gives(resizing) || r.gives(meta.SetMode) && r.isPlaceholder(&subject.Node)) {
 		subject.State = layout.Plain
 	}
-	if r.hasRules7() && r.gives(meta.SetContent) && r.abandons(subject) {
-		subject.State = layout.Abandoned
+	if reclassifies {
+		r.reclassify(subject)
+	} else {
+		r.setAccess(&subject.Node)
 	}
-	r.setAccess(&subject.Node)
+	subject.State = r.declaredState(subject)
 	r.setTimes(&subject.Node, owner)
 	r.recharge(subject, before)
 	r.moveUsed(taken, footprintOf(&subject.Node))
 	r.saveAndReply(subject)
 }
 
-// abandons reports whether a deposit's writer says that what it has saved is not the whole file, which must then not settle.
-func (r *request) abandons(file *inode) bool {
-	asked := r.Op == meta.OpSetAttr && r.has(meta.Abandon)
-	return asked && file.Type == meta.TypeFile && file.IsMember && file.State == layout.Plain && file.handle&meta.Write != 0
+// isPlaceholder reports whether a part is taken for what tar puts where a symlink is to be, and not for an unfinished deposit.
+func (r *request) isPlaceholder(part *layout.Node) bool {
+	return part.Mode == 0 && (!r.hasRules8() || part.Size == 0 && len(part.Digest) == 0)
+}
+
+// declaredState returns an inode's state once its writer has said whether it is whole (§8).
+func (r *request) declaredState(i *inode) layout.MemberState {
+	if !r.has(meta.Abandon|meta.Whole) || i.Type != meta.TypeFile || !i.isUnfixedDeposit() {
+		return i.State
+	}
+	byWriter := i.handle&meta.Write != 0
+	abandons := r.has(meta.Abandon)
+	if !r.hasRules8() {
+		abandons = abandons && byWriter && r.Op == meta.OpSetAttr && r.Set&resizing != meta.SetSize
+	}
+	switch {
+	case abandons && r.gives(resizing):
+		return layout.Abandoned
+	case byWriter && r.has(meta.Whole):
+		return layout.Closed
+	case byWriter && abandons && r.Set == 0 && (i.State == layout.Plain || r.has(meta.Resume)):
+		return layout.Abandoned
+	}
+	return i.State
+}
+
+// mayReclassify reports whether the write changes only who may read a file, in the way that no lock forbids.
+func (r *request) mayReclassify(i *inode) bool {
+	return r.hasRules8() && r.overrides() && !i.IsDirectory() && !i.IsPart() && r.Set&^(meta.SetMode|meta.SetGID) == 0
+}
+
+// reclassify is setAccess for a locked file. It fixes a deposit, which the stamp would otherwise unsettle.
+func (r *request) reclassify(file *inode) {
+	r.fix(file)
+	if r.gives(meta.SetMode) {
+		file.Mode = r.Mode
+	}
+	if r.gives(meta.SetGID) && r.GID != file.GID {
+		file.GID = r.GID
+		file.Mode &^= setuid | setgid
+	}
+}
+
+// noteOpened notes that a directory may now let more users in.
+func (r *request) noteOpened(directory *layout.Node) {
+	if r.hasRules8() {
+		directory.Opened = r.Now
+	}
 }
 
 // beliesDigest reports whether the request would give a file another size, and leave it the digest of the old one.
@@ -105,6 +153,8 @@ func (r *request) setSize(node *layout.Node) {
 }
 
 func (r *request) setAccess(node *layout.Node) {
+	const groupAndOthers = 0o077
+	old := node.Access
 	if r.gives(meta.SetUID) {
 		node.UID = r.UID
 	}
@@ -121,6 +171,9 @@ func (r *request) setAccess(node *layout.Node) {
 		node.Mode &^= setuid | setgid
 	case losesPrivilege:
 		node.Mode &^= setuid
+	}
+	if node.IsDirectory() && (node.UID != old.UID || node.GID != old.GID || node.Mode&^old.Mode&groupAndOthers != 0) {
+		r.noteOpened(node)
 	}
 }
 
@@ -195,7 +248,7 @@ func (r *request) listXattr() {
 // namesServiceXattr reports whether the request's xattr is one that an operator may change on the root, whatever locks that has (§8).
 func (r *request) namesServiceXattr() bool {
 	const storeXattr = "system.ledgerline.store"
-	return r.Name == storeXattr || r.hasRules6() && r.Name == meta.HomesXattr || r.hasRules7() && strings.HasPrefix(r.Name, meta.OwnXattrPrefix)
+	return r.Name == storeXattr || r.Name == meta.HomesXattr || strings.HasPrefix(r.Name, meta.OwnXattrPrefix)
 }
 
 // changeXattr is SetXattr and RemoveXattr.
@@ -234,7 +287,7 @@ func (r *request) changeXattr() {
 		r.addXattr(subject)
 	}
 	r.recharge(subject, before)
-	r.charge.Unlimited = isSetting && r.hasRules7()
+	r.charge.Unlimited = isSetting
 	r.moveUsed(taken, footprintOf(&subject.Node))
 	r.saveAndReply(subject)
 }

@@ -39,11 +39,7 @@ func (r *request) putJob(file *inode, body []byte) {
 
 // announceElsewhere announces a change at a file's other links, or leaves that to a job if the file is wide (§12).
 func (r *request) announceElsewhere(file *inode, body []byte) {
-	spread := meta.LightSteps
-	if r.heavy {
-		spread = meta.MaxSpread
-	}
-	others, fit := r.otherPlaces(file, spread)
+	others, fit := r.otherPlaces(file, r.spread())
 	switch {
 	case fit:
 		r.repeating = true
@@ -85,7 +81,7 @@ func (r *request) hasJob(i *inode) bool {
 	key := layout.Jobs.Of(i.Inode)
 	if i.IsDirectory() {
 		// Reading a job would make every guess about a directory wait for the end of a round.
-		return r.hasRules7() && r.Unusually(func(t *live.Tables) bool { return t.Get(key) != nil })
+		return r.Unusually(func(t *live.Tables) bool { return t.Get(key) != nil })
 	}
 	return i.IsShared() && r.Get(key) != nil
 }
@@ -109,7 +105,7 @@ func (r *request) eventBody(kind meta.EventKind, about *inode) []byte {
 	if r.hasJob(about) {
 		flags |= meta.Missed
 	}
-	if r.hasRules6() && kind == meta.EventMovedFrom && about.IsDirectory() && r.Unusually((*live.Tables).HasJobs) {
+	if kind == meta.EventMovedFrom && about.IsDirectory() && r.Unusually((*live.Tables).HasJobs) {
 		flags |= meta.Missed
 	}
 	done := deed{operation: r.Op, flags: flags}
@@ -119,12 +115,15 @@ func (r *request) eventBody(kind meta.EventKind, about *inode) []byte {
 		done.detail = uint64(r.Set)
 	case r.Op == meta.OpSetXattr || r.Op == meta.OpRemoveXattr || r.Op == meta.OpHold || r.Op == meta.OpUnhold:
 		done.text = r.Name
-	case r.Op == meta.OpRetain && !r.has(meta.Default):
+	case r.Op == meta.OpRetain && !r.has(meta.Default) || r.Op == meta.OpRename && r.has(meta.AndRetain):
 		done.detail = uint64(r.RetainMode)
 		done.term = r.Until
 	case r.Op == meta.OpRetain || r.Op == meta.OpMakeVault:
 		done.detail = uint64(r.RetainMode)
 		done.term = int64(r.Period)
+	}
+	if r.Op == meta.OpRename && r.has(meta.AndHold) {
+		done.text = r.Name
 	}
 	return r.encodeBody(kind, about.Inode, done)
 }
@@ -175,7 +174,7 @@ func (r *request) eventPath(at place, beneath way, length int) []byte {
 // post puts an event in a served feed, if that sees it. Beneath leads from the feed's directory
 // to that of the place, and is empty for a change of the feed's own.
 func (r *request) post(watch layout.Key, watcher *live.Watcher, body []byte, at place, beneath way) {
-	if r.isStale(watcher.Feed) || r.repeating && r.HasPosted(watch) {
+	if r.repeating && r.HasPosted(watch) {
 		return
 	}
 	pathBytes := len(at.name)

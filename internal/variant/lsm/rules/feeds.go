@@ -45,12 +45,9 @@ func hasGroupsOf(user, other *meta.User) bool {
 	return inGroup(user, other.GID) && !slices.ContainsFunc(other.Groups, func(gid uint32) bool { return !inGroup(user, gid) })
 }
 
-// isStale reports whether a feed is older than the last import or recovery, under rules 5 (§19).
-func (r *request) isStale(feed uint64) bool { return !r.hasRules6() && feed < r.Settings().Leap }
-
 // isProvisional reports whether a watch record is that of a tool which needs the feed only for a while (§12).
 func (r *request) isProvisional(key layout.Key) bool {
-	return r.hasRules7() && key.Minor == superuserClass && layout.ParseWatch(r.Get(key)).Caller().GID == meta.NoGroup
+	return key.Minor == superuserClass && layout.ParseWatch(r.Get(key)).Caller().GID == meta.NoGroup
 }
 
 // endFeed ends the feed of a watch record, if there is one.
@@ -77,7 +74,7 @@ func (r *request) watch() {
 		return
 	}
 	feed, isForeign := r.ownFeed(subject)
-	if isForeign || r.isStale(feed.Number) {
+	if isForeign {
 		feed = layout.Feed{}
 	}
 	r.refuse(meta.NotDirectory, !subject.IsDirectory())
@@ -92,9 +89,7 @@ func (r *request) watch() {
 	if feed.Number == 0 {
 		first := layout.MostEventsInWrite * r.number()
 		feed = layout.Feed{Number: r.number(), First: first, Next: first}
-		if r.hasRules6() {
-			feed.BeginIn(r.Settings().FreeSlot())
-		}
+		feed.BeginIn(r.Settings().FreeSlot())
 		r.endFeed(key)
 		r.Put(key, layout.Watch{Feed: feed, Watcher: layout.EncodeWatcher(&r.Caller)}.Encode())
 	} else if r.isProvisional(key) {
@@ -131,7 +126,7 @@ func (r *request) unwatch() {
 	}
 	for class := range uint64(live.Classes) {
 		key := layout.Watches.Pair(subject.Inode, class)
-		isSpared := r.hasRules7() && class == superuserClass && r.Caller.GID == meta.NoGroup && !r.isProvisional(key)
+		isSpared := class == superuserClass && r.Caller.GID == meta.NoGroup && !r.isProvisional(key)
 		if (class == r.class() || r.overrides()) && !isSpared {
 			r.endFeed(key)
 		}
@@ -148,10 +143,7 @@ func (r *request) changes() {
 	r.refuse(meta.Invalid, feed.Number == 0)
 	r.refuse(meta.AccessDenied, !r.may(toRead|toSearch, subject.Access))
 	from, isNamed := feed.SequenceOf(r.Cursor)
-	isStale := r.isStale(feed.Number)
-	r.refuse(meta.CursorExpired, isForeign || isStale && r.Cursor >= feed.Next)
-	r.refuse(meta.Invalid, !r.hasRules6() && r.Cursor > feed.Next)
-	r.refuse(meta.CursorExpired, !isNamed)
+	r.refuse(meta.CursorExpired, isForeign || !isNamed)
 	if r.refused() {
 		return
 	}
@@ -166,7 +158,7 @@ func (r *request) changes() {
 		r.replyEvent(cursor, events.Value)
 		events.Next()
 	}
-	if r.hasRules6() && r.Get(layout.AnyJob.Of(0)) != nil {
+	if r.Get(layout.AnyJob.Of(0)) != nil {
 		r.replyMore()
 	}
 	r.replyNumber(cursorTag, feed.CursorOf(feed.Next))
@@ -181,7 +173,7 @@ func (r *request) replyEvent(cursor uint64, event []byte) {
 	if !r.has(meta.WithDetails) {
 		return
 	}
-	if r.hasRules7() && (operation == meta.OpSetXattr || operation == meta.OpRemoveXattr) && r.hidesXattr(string(text)) {
+	if (operation == meta.OpSetXattr || operation == meta.OpRemoveXattr) && r.hidesXattr(string(text)) {
 		text = nil
 	}
 	r.reply = r.reply.Byte(detailTag).Byte(byte(operation)).Uint(flags).Uint(detail).Int(term).Bytes(text).Uint(directory)

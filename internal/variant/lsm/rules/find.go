@@ -323,7 +323,7 @@ func (r *request) refuseUnheld(orphan uint64) {
 	for holder := next(0); holder != 0 && !r.refused() && (allEnded || !r.heavy); holder = next(holder) {
 		holders++
 		r.refuse(meta.NeedsHeavy, !r.heavy && holders > meta.LightHolders)
-		if r.hasRules7() && holders > meta.HeavyHolders {
+		if holders > meta.HeavyHolders {
 			return
 		}
 		allEnded = allEnded && r.hasEnded(holder)
@@ -424,9 +424,10 @@ func (s *search) lookUp(name string, continues bool) (directory, file []byte) {
 }
 
 func (s *search) follow(link *inode, continues bool) {
+	s.refuse(meta.Loop, s.has(meta.NoSymlinks))
 	s.refuse(meta.NeedsHeavy, !s.heavy && s.symlinks == meta.LightSymlinks)
 	s.refuse(meta.Loop, s.symlinks == meta.HeavySymlinks)
-	if s.hasRules7() && s.isPlanted(link) {
+	if s.isPlanted(link) {
 		s.refuse(meta.Loop, len(s.way) == 1 && s.has(meta.Direct))
 		s.refuse(meta.AccessDenied, true)
 	}
@@ -472,7 +473,7 @@ func (r *request) subject() *inode {
 	leading, last := cutLast(r.Path)
 	s.cross(leading)
 	s.walk(last, false)
-	r.refuse(meta.Loop, r.hasRules7() && s.isAstrayAtRoot())
+	r.refuse(meta.Loop, s.isAstrayAtRoot())
 	return s.found()
 }
 

@@ -153,9 +153,6 @@ func (r *request) stamp(node *layout.Node) {
 	node.Ctime = r.Now
 	if node.IsMember && !node.IsDirectory() {
 		node.Since = r.LeaseTime
-		if node.State == layout.Abandoned && !r.hasRules6() {
-			node.State = layout.Plain
-		}
 	}
 }
 
@@ -273,9 +270,6 @@ func (r *request) destroy(record layout.Trashed, node *layout.Node, at layout.Pl
 	r.weighXattrs(node)
 	r.moveUsed(footprintOf(node), footprint{})
 	r.putTrash(record, node, at)
-	if !r.hasRules6() {
-		r.deleteXattrs(node)
-	}
 }
 
 // weighXattrs keeps a light write from doing away with an inode that has many large xattrs.

@@ -44,7 +44,7 @@ func (r *request) grant(lease layout.Lease) {
 func (r *request) putLease(number uint64, lease layout.Lease) {
 	r.Put(layout.Leases.Of(number), lease.Encode())
 	endsWithSession := lease.Space != 0 && r.TTL == meta.MaxTTLMillis
-	if r.hasRules6() && !endsWithSession {
+	if !endsWithSession {
 		r.Prolong(r.Session, lease.Deadline)
 	}
 	r.replyLease(number, lease)
@@ -80,7 +80,7 @@ func (r *request) refuseLock(wanted layout.Lease, access meta.Access) {
 	case wanted.Space == meta.Fcntl:
 		suffices = meta.Write
 	}
-	isFree := wanted.Space == meta.Fcntl && wanted.Mode == meta.Shared && r.isOpenToAll(wanted.Inode)
+	isFree := wanted.Space == meta.Fcntl && wanted.Mode == meta.Shared && isOpenToAll(wanted.Inode)
 	r.refuse(meta.AccessDenied, access&suffices == 0 && !isFree)
 	r.refuse(meta.Conflict, r.Unusually(func(t *live.Tables) bool { return t.HasRival(wanted) }))
 	r.refuse(meta.NoSpace, r.Unusually(func(t *live.Tables) bool { return t.LocksOn(wanted.Inode) >= meta.MaxLocks }))
@@ -88,7 +88,7 @@ func (r *request) refuseLock(wanted layout.Lease, access meta.Access) {
 }
 
 // isOpenToAll reports whether a handle without access may take a shared fcntl lock on an inode, and test for any lock.
-func (r *request) isOpenToAll(number uint64) bool { return r.hasRules6() && number == meta.Root }
+func isOpenToAll(number uint64) bool { return number == meta.Root }
 
 // refuseReadersLock keeps some of an inode's locks for its owner and its writers (§9).
 func (r *request) refuseReadersLock(i *inode) {
@@ -100,7 +100,7 @@ func (r *request) refuseReadersLock(i *inode) {
 	r.refuse(meta.NoSpace, r.Unusually(func(t *live.Tables) bool {
 		return t.LocksOn(number) >= meta.ReaderLocks || !claimant.Admin && t.LocksOfName(number, claimant.Name) >= meta.NameLocks
 	}))
-	r.refuse(meta.NoSpace, r.hasRules7() && !claimant.Admin && r.Unusually(func(t *live.Tables) bool {
+	r.refuse(meta.NoSpace, !claimant.Admin && r.Unusually(func(t *live.Tables) bool {
 		return t.LocksOn(number) >= meta.CrowdLocks && t.LocksOfName(number, claimant.Name) >= meta.FewLocks
 	}))
 }
@@ -135,7 +135,7 @@ func (r *request) testLock() {
 		return
 	}
 	rival := r.firstRival(r.wantedLock(subject))
-	r.refuse(meta.AccessDenied, subject.handle&(meta.Read|meta.Write) == 0 && !r.isOpenToAll(subject.Inode))
+	r.refuse(meta.AccessDenied, subject.handle&(meta.Read|meta.Write) == 0 && !isOpenToAll(subject.Inode))
 	if rival == 0 {
 		return
 	}

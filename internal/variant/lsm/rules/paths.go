@@ -91,7 +91,9 @@ func (r *request) unpinFirst(i *inode) {
 
 // parentFrom returns the lowest of a file's parents that is not below a number, or 0.
 func (r *request) parentFrom(file *inode, lowest uint64) uint64 {
-	backlink := r.Scan(layout.Backlink(file.Inode, layout.Place{Directory: lowest}), 1)
+	// A walk from parent to parent finds the next few in what one read has brought.
+	const batch = 16
+	backlink := r.Scan(layout.Backlink(file.Inode, layout.Place{Directory: lowest}), batch)
 	if !backlink.Valid() {
 		return 0
 	}
@@ -108,9 +110,55 @@ func (r *request) parentAfter(file *inode, parent uint64) uint64 {
 	return next
 }
 
+// reach is what a lock has to protect of a file with several links (§11). It is zero for any other inode.
+type reach struct {
+	// ways has the way into each parent, unless they are too wide.
+	ways      []way
+	isTooWide bool
+}
+
+// weighReach finds an inode's reach, and refuses a light write for which that is too much. It stops at the limit, and seeks past the further links in each parent.
+func (r *request) weighReach(i *inode) (found reach) {
+	if i.Links <= 1 || r.refused() {
+		return reach{}
+	}
+	if !r.hasRules8() {
+		return reach{isTooWide: true}
+	}
+	left := r.spread()
+	for parent := r.parentFrom(i, 0); parent != 0; parent = r.parentFrom(i, parent+1) {
+		var w way
+		if left < meta.MaxSteps {
+			w = r.wayInto(parent, left)
+		} else {
+			w = r.anyWayInto(parent)
+		}
+		if w == nil {
+			r.refuse(meta.NeedsHeavy, !r.heavy)
+			return reach{isTooWide: true}
+		}
+		left -= len(w.near())
+		found.ways = append(found.ways, w)
+	}
+	return found
+}
+
+// spread returns how many steps a write may take for the links of one file.
+func (r *request) spread() int {
+	if r.heavy {
+		return meta.MaxSpread
+	}
+	return meta.LightSteps
+}
+
+// refuseStepwise refuses a lock that would show before all its paths are protected, unless an operator accepts that.
+func (r *request) refuseStepwise(reach reach) {
+	r.refuse(meta.TooManyLinks, r.hasRules8() && reach.isTooWide && !(r.isOperator() && r.has(meta.Stepwise)))
+}
+
 // replyOtherPaths ends a reply with where Pin is to go on, if the subject has other links.
 func (r *request) replyOtherPaths(subject *inode) {
-	if r.hasRules6() && subject.Links > 1 {
+	if subject.Links > 1 {
 		r.replyMore()
 		r.replyNumber(cursorTag, 1)
 	}
@@ -145,19 +193,21 @@ func (r *request) protectOtherPath() {
 		return
 	}
 	r.anchor(file, r.anyWayInto(parent))
-	if r.RetainMode == 0 && file.FirstPinned != 0 {
-		r.pinNext(file)
+	pinned := r.RetainMode == 0 && file.FirstPinned != 0 && r.pinNext(file)
+	if pinned {
+		r.putNode(file)
 	}
 	r.replyMore()
 	r.replyNumber(cursorTag, parent+1)
 }
 
-// pinNext pins one more parent of a shared file whose pins have begun, unless the ring is closed.
-func (r *request) pinNext(file *inode) {
+// pinNext pins one more parent of a shared file whose pins have begun, unless the ring is closed. The caller puts the node.
+func (r *request) pinNext(file *inode) (pinned bool) {
 	next := r.parentAfter(file, file.LastPinned)
-	if next != file.FirstPinned {
-		r.pin(r.anyWayInto(next), +1)
-		file.LastPinned = next
-		r.putNode(file)
+	if next == file.FirstPinned {
+		return false
 	}
+	r.pin(r.anyWayInto(next), +1)
+	file.LastPinned = next
+	return true
 }

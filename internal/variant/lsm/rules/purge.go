@@ -14,8 +14,10 @@ type purge struct {
 	*request
 	globals layout.GlobalValues
 	commit  func()
-	// isBehind says that lapsed trash took all the work that it may.
+	// isBehind says that lapsed trash took meta.PurgeWork or more.
 	isBehind bool
+	// unseenTrash is 0 but in a rehearsal. There it bounds the trash records that are put before the real purge comes to them.
+	unseenTrash int64
 }
 
 // nobody makes the requests that no client sent.
@@ -41,8 +43,14 @@ func Purge(tx *txn.Tx, clock Clock, commit func()) (isBehind bool, err error) {
 }
 
 // RehearsePurge runs the tasks that read the store and commits nothing, so that the transaction has most of what Purge will need.
-func RehearsePurge(tx *txn.Tx, clock Clock) error {
-	_, err := runPurge(tx, clock, func() {}, (*purge).rehearseEndedSessions, (*purge).jobs, (*purge).lapsedTrash)
+// Unapplied is how many writes will come before the purge, and are not in the transaction's snapshot.
+func RehearsePurge(tx *txn.Tx, clock Clock, unapplied uint64) error {
+	const mostTrashInWrite = 2
+	lapsedTrash := func(p *purge) {
+		p.unseenTrash = int64(mostTrashInWrite*unapplied + meta.PurgeWork/costOfReading)
+		p.lapsedTrash()
+	}
+	_, err := runPurge(tx, clock, func() {}, (*purge).rehearseEndedSessions, (*purge).jobs, lapsedTrash)
 	return err
 }
 
@@ -129,9 +137,6 @@ func (p *purge) stampAbandoned(file *layout.Node) {
 // abandon keeps an unfinished deposit that has no contents from settling (§13).
 func (p *purge) abandon(file *layout.Node) {
 	lacksContents := len(file.Digest) == 0 && len(file.Locator) == 0
-	if !p.hasRules6() {
-		lacksContents = file.Size == 0
-	}
 	if file.Type == meta.TypeFile && file.State != layout.Closed && lacksContents {
 		file.State = layout.Abandoned
 	}
@@ -236,7 +241,7 @@ func (p *purge) announceAt(at layout.Place, body []byte, changed uint64) (steps 
 	p.draw()
 	p.broadcast(body, place{near, at.Name}, changed)
 	key := layout.Jobs.Of(near[0].Inode)
-	if p.hasRules7() && len(whole) > len(near) && p.Get(key) == nil {
+	if len(whole) > len(near) && p.Get(key) == nil {
 		missed := p.encodeBody(meta.EventChanged, key.Major, deed{operation: meta.OpSetAttr, flags: meta.Missed})
 		p.Put(key, layout.Job{Body: missed}.Encode())
 	}

@@ -55,11 +55,14 @@ func (r *request) usage() {
 	account := layout.ParseAccount(r.Get(layout.Accounts.Of(number)))
 	r.reply = r.reply.Byte(usageTag).Uint(number).Raw(account.Encode())
 	r.replyVault(w)
-	if r.hasRules7() && subject.IsMember && subject.State == layout.Abandoned {
+	if subject.IsPart() {
 		r.replyMore()
 	}
-	if r.hasRules6() && r.has(meta.WithDetails) {
+	if r.has(meta.WithDetails) {
 		r.replyGauges(number)
+	}
+	if r.has(meta.WithHistory) {
+		r.reply = r.reply.Byte(historyTag).Int(subject.Opened).Uint(subject.Overwritten).Int(layout.ParseGauge(r.Get(switchedKey)))
 	}
 }
 

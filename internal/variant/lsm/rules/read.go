@@ -104,6 +104,10 @@ func (r *request) places() {
 }
 
 func (r *request) moves() {
+	if r.has(meta.Arrivals) {
+		r.arrivals()
+		return
+	}
 	count := layout.ParseUint(r.Get(layout.Moves.Of(0)))
 	var listed uint64
 	if r.Cursor < count && r.Get(layout.Moves.Of(r.Cursor+1)) != nil {
@@ -113,5 +117,18 @@ func (r *request) moves() {
 	r.reply = r.reply.Byte(movesTag).Uint(r.Settings().Leap).Uint(count).Uint(listed)
 	for i := range listed {
 		r.reply = r.reply.Raw(r.Must(layout.Moves.Of(r.Cursor + 1 + i)))
+	}
+}
+
+func (r *request) arrivals() {
+	count := layout.ParseUint(r.Get(layout.Arrivals.Of(0)))
+	var listed uint64
+	if r.Cursor < count && count-r.Cursor <= meta.KeptArrivals {
+		listed = min(count-r.Cursor, uint64(r.pageLimit()))
+	}
+	r.reply = r.reply.Byte(arrivalsTag).Uint(r.Settings().Leap).Uint(count).Uint(listed)
+	for i := range listed {
+		arrival := layout.ParseArrival(r.Must(layout.ArrivalKey(r.Cursor + 1 + i)))
+		r.reply = r.reply.Uint(arrival.Inode).Uint(arrival.Directory)
 	}
 }

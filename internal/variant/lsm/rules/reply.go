@@ -30,6 +30,8 @@ const (
 	trashTag
 	gaugesTag
 	cacheTag
+	historyTag
+	arrivalsTag
 )
 
 // The extras of attributes.
@@ -84,7 +86,7 @@ func (r *request) appendExtras(out layout.Writer, i *inode) layout.Writer {
 		extras |= extraDigest
 		out = out.Raw(digest)
 	}
-	if len(locator) != 0 {
+	if len(locator) != 0 && !r.omitsLocators() {
 		extras |= extraLocator
 		out = out.Bytes(locator)
 	}
@@ -106,7 +108,7 @@ func (r *request) appendExtras(out layout.Writer, i *inode) layout.Writer {
 		out = out.Uint(xattrs)
 	}
 	retention := r.effectiveRetention(i)
-	shown := r.shownDefault(&i.Node)
+	shown := shownDefault(&i.Node)
 	if retention != (layout.Retention{}) || shown != (defaultRetention{}) {
 		extras |= extraRetention
 		out = out.Byte(byte(retention.Mode)).Int(retention.Until).Byte(byte(shown.mode)).Uint(shown.periodSeconds)
@@ -120,6 +122,10 @@ func (r *request) appendExtras(out layout.Writer, i *inode) layout.Writer {
 	}
 	out[extrasAt] = extras
 	return out
+}
+
+func (r *request) omitsLocators() bool {
+	return r.has(meta.NoLocator) && (r.Op == meta.OpStat || r.Op == meta.OpList)
 }
 
 // shownContents returns an inode's digest and locator as the caller may see them (§6).
@@ -140,7 +146,7 @@ func (r *request) userSeesContents(access layout.Access) bool {
 // replyPlainEntry is replyEntry for the files that make up nearly all of a listing, at a fraction of its cost. It leaves any other entry alone.
 func (r *request) replyPlainEntry(directory uint64, name string, entry []byte) (isPlain bool) {
 	var file layout.PlainFile
-	isPlain = !r.has(meta.WithXattrs) && file.Cut(entry)
+	isPlain = !r.has(meta.WithXattrs|meta.NoLocator) && file.Cut(entry)
 	if !isPlain || !r.Caller.Admin && !r.userSeesContents((&layout.Reader{Rest: file.Access()}).Access()) {
 		return false
 	}

@@ -26,11 +26,8 @@ type Clock struct {
 // ClockOf returns a round's clock.
 func ClockOf(round *variant.Round) Clock { return Clock{round.WallTime, round.LeaseTime, round.Rules} }
 
-// hasRules6 is false where §19 says how version 5 differs.
-func (c Clock) hasRules6() bool { return c.Rules >= meta.Rules6 }
-
-// hasRules7 is false where §19 says how version 6 differs.
-func (c Clock) hasRules7() bool { return c.Rules >= meta.Rules7 }
+// hasRules8 is false where §19 says how version 7 differs.
+func (c Clock) hasRules8() bool { return c.Rules >= meta.Rules8 }
 
 // Outcome is the result of one run of a call, beside the effects in its transaction.
 type Outcome struct {
@@ -162,8 +159,8 @@ var operations = [meta.LastOp + 1]func(*request){
 	meta.OpSetXattr:       (*request).changeXattr,
 	meta.OpRemoveXattr:    (*request).changeXattr,
 	meta.OpRetain:         (*request).retain,
-	meta.OpHold:           (*request).changeHolds,
-	meta.OpUnhold:         (*request).changeHolds,
+	meta.OpHold:           (*request).hold,
+	meta.OpUnhold:         (*request).unhold,
 	meta.OpMakeVault:      (*request).makeVault,
 	meta.OpWatch:          (*request).watch,
 	meta.OpUnwatch:        (*request).unwatch,
@@ -197,7 +194,7 @@ func (r *request) write() {
 		r.perform()
 		return
 	}
-	slot := layout.Retries.Pair(r.Session, r.ID%meta.RetrySlots)
+	slot := layout.RetryKey(r.Session, r.ID)
 	admitted := r.AssumesAdmitted(r.Call) || r.admit(slot)
 	if !admitted {
 		return
@@ -238,15 +235,21 @@ func (r *request) admit(slot layout.Key) bool {
 		return r.continuing
 	}
 	r.refuse(meta.StaleRequest, kept.ID > r.ID || r.ID <= session.Floor)
-	lacksRoom := kept.Reply == nil && r.isOutOf(live.RetryUnits) || r.Is(&r.Caller, live.Overdrawn)
-	r.excused = lacksRoom && r.hasRules7() && r.onlyKeepsOrGivesUp()
+	if r.refused() {
+		return false
+	}
+	if r.Unanswered != 0 {
+		r.Free(r.Session, r.Unanswered)
+	}
+	lacksRoom := r.Get(slot) == nil && r.isOutOf(live.RetryUnits) || r.Is(&r.Caller, live.Overdrawn)
+	r.excused = lacksRoom && r.onlyKeepsOrGivesUp()
 	r.refuse(meta.Overloaded, lacksRoom && !r.excused)
 	return !r.refused()
 }
 
 // continues reports whether the write is the next step of an Unhold that gave a reply (§6).
 func (r *request) continues(reply []byte) bool {
-	return r.hasRules7() && r.Op == meta.OpUnhold && r.Cursor != 0 && bytes.HasSuffix(reply, layout.Writer{moreTag, cursorTag}.Uint(r.Cursor))
+	return r.Op == meta.OpUnhold && r.Cursor != 0 && bytes.HasSuffix(reply, layout.Writer{moreTag, cursorTag}.Uint(r.Cursor))
 }
 
 func (r *request) ownSession() layout.Session {

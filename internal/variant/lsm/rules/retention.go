@@ -71,15 +71,29 @@ func retentionFrom(start int64, terms layout.Vault) layout.Retention {
 	return layout.Retention{Mode: terms.Mode, Until: plusSeconds(start, terms.PeriodSeconds)}
 }
 
-func (r *request) effectiveRetention(i *inode) layout.Retention {
-	if i.IsDraft && !r.hasRules6() && r.hasWriter(i) {
-		return layout.Retention{}
+// ends returns the retention of a settled file that is not fixed, until its first end and until its last (§11).
+func (r *request) ends(file *inode) (first, last layout.Retention) {
+	const millisecond = int64(time.Millisecond)
+	_, terms := file.way.vault()
+	first = retentionFrom(file.Ctime+int64(terms.SettleMillis)*millisecond, terms)
+	remainderMillis := int64(file.Since + terms.SettleMillis + 1000*terms.PeriodSeconds - r.LeaseTime)
+	last = layout.Retention{Mode: terms.Mode, Until: r.Now + remainderMillis*millisecond}
+	wasShortened := terms.Mode != 0 && remainderMillis > 0 && last.Until-first.Until >= meta.EndSlackMillis*millisecond
+	if r.hasRules8() && wasShortened && first.Until > r.Settings().Switched {
+		return first, last
 	}
+	return first, first
+}
+
+func (r *request) effectiveRetention(i *inode) layout.Retention {
 	if !i.isUnfixedDeposit() || !r.isSettled(i) {
 		return i.Retention
 	}
-	_, terms := i.way.vault()
-	return retentionFrom(i.Ctime+int64(terms.SettleMillis)*int64(time.Millisecond), terms)
+	first, last := r.ends(i)
+	if first.Until > r.Now {
+		return first
+	}
+	return last
 }
 
 // dueRetention returns the retention that an inode would have in its node once it was fixed.
@@ -88,10 +102,19 @@ func (r *request) dueRetention(i *inode) layout.Retention {
 		return i.Retention
 	}
 	if r.isSettled(i) {
-		return r.effectiveRetention(i)
+		_, last := r.ends(i)
+		return last
 	}
 	_, terms := i.way.vault()
 	return retentionFrom(r.Now, terms)
+}
+
+// oldRetention returns the retention that Retain may not weaken.
+func (r *request) oldRetention(i *inode) layout.Retention {
+	if i.isUnfixedDeposit() && !r.isSettled(i) {
+		return r.dueRetention(i)
+	}
+	return r.effectiveRetention(i)
 }
 
 func (r *request) lasts(retention layout.Retention) bool {
@@ -104,9 +127,6 @@ func (r *request) isInForce(retention layout.Retention) bool {
 }
 
 func (r *request) overrides() bool { return r.isOperator() && r.has(meta.Override) }
-
-// isLockedInNode is isLocked for an inode outside vaults, but also true of an open draft (§19) that will be locked once it is closed.
-func (r *request) isLockedInNode(i *inode) bool { return i.Holds.Count > 0 || r.isInForce(i.Retention) }
 
 func (r *request) isLocked(i *inode) bool {
 	return i.Holds.Count > 0 || r.isInForce(r.effectiveRetention(i))
@@ -128,7 +148,7 @@ func (r *request) isProtectedFromMoving(i *inode) bool {
 	case i.IsMember:
 		return r.isFrozen(i)
 	}
-	return r.isLockedInNode(i) || i.Pins > 0 || r.isAnchored(&i.Node)
+	return r.isLocked(i) || i.Pins > 0 || r.isAnchored(&i.Node)
 }
 
 func (r *request) isProtectedFromRemoval(i *inode) bool {
@@ -140,7 +160,7 @@ func (r *request) isProtectedFromRemoval(i *inode) bool {
 	case i.IsMember:
 		return r.isLocked(i) || r.isFrozen(i) && i.way.hasHold()
 	}
-	return r.isLockedInNode(i)
+	return r.isLocked(i)
 }
 
 // fix fixes an inode if it is a member.
@@ -163,71 +183,116 @@ func (r *request) retain() {
 	}
 	r.refuse(meta.NotPermitted, !r.owns(subject.Access))
 	r.refuse(meta.Invalid, subject.IsVault || subject.IsMember && subject.IsDirectory())
-	switch {
-	case !r.has(meta.Default):
-		r.setRetention(subject)
-	case r.hasRules6():
+	if r.has(meta.Default) {
 		r.clearDefault(subject)
-	default:
-		r.setDefault(subject)
+	} else {
+		r.setRetention(subject)
 	}
 }
 
 func (r *request) setRetention(subject *inode) {
-	old := r.dueRetention(subject)
-	_, terms := subject.way.vault()
-	r.refuse(meta.Retained, r.isInForce(old) && (r.RetainMode < old.Mode || r.Until < old.Until))
-	r.refuse(meta.Invalid, r.hasRules6() && r.RetainMode != 0 && r.Until <= r.Now)
-	r.refuse(meta.NotPermitted, !r.isOperator() && r.Until > plusSeconds(r.Now, r.Settings().LongestTerm+terms.PeriodSeconds))
+	r.refuseRetention(subject)
+	var reach reach
+	if r.RetainMode != 0 {
+		reach = r.weighReach(subject)
+	}
+	r.refuseStepwise(reach)
 	if r.refused() {
 		return
 	}
-	r.fix(subject)
-	subject.Retention = layout.Retention{Mode: r.RetainMode, Until: r.Until}
-	if subject.IsDraft {
-		endDefault(&subject.Node)
+	r.giveRetention(subject)
+	for _, w := range reach.ways {
+		r.anchor(subject, w)
 	}
-	r.anchor(subject, subject.way)
 	r.saveAndReply(subject)
-	if r.RetainMode != 0 {
+	if reach.isTooWide {
 		r.replyOtherPaths(subject)
 	}
 }
 
-// changeHolds is Hold and Unhold.
-func (r *request) changeHolds() {
+// refuseRetention has the rows of Retain that are about the retention which it asks for.
+func (r *request) refuseRetention(i *inode) {
+	old := r.oldRetention(i)
+	_, terms := i.way.vault()
+	r.refuse(meta.Retained, r.isInForce(old) && (r.RetainMode < old.Mode || r.Until < old.Until))
+	r.refuse(meta.Invalid, r.RetainMode != 0 && r.Until <= r.Now)
+	r.refuse(meta.NotPermitted, !r.isOperator() && r.Until > plusSeconds(r.Now, r.Settings().LongestTerm+terms.PeriodSeconds))
+}
+
+// giveRetention gives an inode the request's retention, and anchors its own way. The caller puts the node.
+func (r *request) giveRetention(i *inode) {
+	wasInForce := r.isInForce(r.oldRetention(i))
+	r.fix(i)
+	until := r.Until
+	if wasInForce {
+		// A deposit's last end may be later than the one that its attributes showed.
+		until = max(until, i.Retention.Until)
+	}
+	i.Retention = layout.Retention{Mode: r.RetainMode, Until: until}
+	if i.IsDraft {
+		endDefault(&i.Node)
+	}
+	r.anchor(i, i.way)
+}
+
+func (r *request) hold() {
 	subject := r.guardedSubject()
 	if subject == nil {
 		return
 	}
-	adds := r.Op == meta.OpHold
+	r.refuse(meta.NotPermitted, !r.isOperator())
+	r.refuse(meta.Exists, slices.Contains(subject.Holds.Names(), r.Name))
+	r.refuse(meta.NoSpace, subject.Holds.Count >= meta.MaxHolds)
+	reach := r.weighReach(subject)
+	r.refuseStepwise(reach)
+	if r.refused() {
+		return
+	}
+	r.addHold(subject)
+	for range len(reach.ways) - 1 {
+		r.pinNext(subject)
+	}
+	r.saveAndReply(subject)
+	if reach.isTooWide {
+		r.replyOtherPaths(subject)
+	}
+}
+
+// addHold gives an inode the request's hold, and begins its pins. The caller puts the node.
+func (r *request) addHold(i *inode) {
+	names := append(i.Holds.Names(), r.Name)
+	slices.Sort(names)
+	r.fix(i)
+	i.HoldNumber = r.number()
+	i.Holds = layout.ListOfNames(names)
+	r.beginPins(i)
+}
+
+func (r *request) unhold() {
+	subject := r.guardedSubject()
+	if subject == nil {
+		return
+	}
 	names := subject.Holds.Names()
 	at, held := slices.BinarySearch(names, r.Name)
 	r.refuse(meta.NotPermitted, !r.isOperator())
-	r.refuse(meta.Exists, adds && held)
-	r.refuse(meta.NoSpace, adds && len(names) >= meta.MaxHolds)
-	if !adds && !held && r.hasRules7() && r.Cursor != 0 && !r.refused() {
+	if !held && r.Cursor != 0 && !r.refused() {
 		// Another has taken the last step.
 		r.replyAttr(subject)
 		return
 	}
-	r.refuse(meta.NotFound, !adds && !held)
-	r.refuse(meta.VersionMismatch, !adds && r.hasRules6() && r.Cursor != 0 && r.Cursor != subject.HoldNumber+1)
+	r.refuse(meta.NotFound, !held)
+	r.refuse(meta.VersionMismatch, r.Cursor != 0 && r.Cursor != subject.HoldNumber+1)
+	reach := r.weighReach(subject)
 	if r.refused() {
-		return
-	}
-	if adds {
-		r.fix(subject)
-		subject.HoldNumber = r.number()
-		subject.Holds = layout.ListOfNames(slices.Insert(names, at, r.Name))
-		r.beginPins(subject)
-		r.saveAndReply(subject)
-		r.replyOtherPaths(subject)
 		return
 	}
 	isLast := len(names) == 1
 	if isLast {
-		r.unpinFirst(subject)
+		// A reach that is too wide has no ways, and so takes one step.
+		for range max(len(reach.ways), 1) {
+			r.unpinFirst(subject)
+		}
 	}
 	if isLast && subject.FirstPinned != 0 {
 		// The last hold goes only after its pins.

@@ -16,14 +16,14 @@ func footprintOf(node *layout.Node) footprint { return footprint{node.UID, node.
 
 // moveUsed has the gauges follow a change of an inode's footprint (§20).
 func (r *request) moveUsed(before, after footprint) {
-	if r.hasRules6() && before != after {
+	if before != after {
 		r.Raise(layout.Used(before.uid), -int64(before.bytes))
 		r.Raise(layout.Used(after.uid), int64(after.bytes))
 	}
 }
 
 func (r *request) needRoom(payer uint32, account uint64) {
-	if r.hasRules6() && !r.isOperator() {
+	if !r.isOperator() {
 		r.room = txn.Room{Payer: payer, Account: account}
 	}
 }

@@ -28,25 +28,12 @@ func Genesis(tx *txn.Tx, clock Clock) {
 	tx.Put(globalsKey, layout.GlobalValues{Base: meta.Root + 1, LongestTerm: meta.LongestTermSeconds}.Encode())
 }
 
-// GiveSlots converts the watch records of rules 5, if the round follows rules 6 (§3). Commit makes the transaction's effects so far.
-func GiveSlots(tx *txn.Tx, clock Clock, commit func()) {
-	settings := tx.Settings()
-	if !clock.hasRules6() || !settings.LacksSlots() {
-		return
-	}
-	r := newRequest(tx, clock, &nobody, nil)
-	defer r.finish()
-	var slot uint64
-	for key, watcher := range settings.Watches {
-		if watcher.Feed < settings.Leap {
-			r.endFeed(key)
-		} else {
-			slot++
-			watch := layout.ParseWatch(r.Get(key))
-			watch.ContinueIn(slot)
-			r.Put(key, watch.Encode())
-		}
-		commit()
+var switchedKey = layout.Gauge{Kind: meta.GaugeSwitched}.Key()
+
+// NoteSwitch keeps the wall time of the first round of rules 8 (§3).
+func NoteSwitch(tx *txn.Tx, clock Clock) {
+	if clock.hasRules8() && tx.Settings().Switched == 0 {
+		tx.Put(switchedKey, layout.EncodeGauge(max(clock.Now, 1)))
 	}
 }
 

@@ -50,10 +50,7 @@ func endSession(session *layout.Session) {
 
 func (r *request) keepAlive() {
 	r.amendSession(r.Session, func(session *layout.Session) {
-		deadline := r.deadlineFor(session.TTL)
-		if deadline > session.Deadline || !r.hasRules6() {
-			session.Deadline = deadline
-		}
+		session.Deadline = max(session.Deadline, r.deadlineFor(session.TTL))
 	})
 }
 
@@ -70,6 +67,9 @@ func (r *request) open() {
 	r.refuse(meta.AccessDenied, barred && !(r.has(meta.Created) && r.owns(subject.Access)))
 	r.refuse(meta.IsDirectory, writes && subject.IsDirectory())
 	r.refuse(meta.Retained, writes && r.isProtectedFromChange(subject))
+	if r.hasRules8() && writes && subject.IsMember {
+		r.refuseUnclosed(subject)
+	}
 	r.refuse(meta.NoSpace, r.isOutOf(live.Handles))
 	if r.LeaseMode != 0 {
 		r.refuseUngrantable(subject)
@@ -88,7 +88,7 @@ func (r *request) grantHandle(i *inode) {
 	if r.Access&meta.Write != 0 && i.IsMember {
 		handle.Access |= layout.Depositing
 	}
-	if r.hasRules7() && r.Op == meta.OpCreate {
+	if r.Op == meta.OpCreate {
 		handle.Access |= layout.Creating
 	}
 	if !i.IsDirectory() {
@@ -132,14 +132,16 @@ func (r *request) close() {
 func (r *request) stampClosed(file *layout.Node) {
 	r.stamp(file)
 	number := file.Inode
-	if r.hasRules7() && file.State == layout.Plain && !r.Unusually(func(t *live.Tables) bool { return t.WritersOn(number) > 1 }) {
+	if file.State == layout.Plain && !r.Unusually(func(t *live.Tables) bool { return t.WritersOn(number) > 1 }) {
 		file.State = layout.Closed
 	}
 }
 
+// costOfReading is what a purge pays for closing a handle whose inode it must read.
+const costOfReading = 8
+
 // closeHandle closes a handle, stamps its file with the given function if it must, and returns what that costs a purge.
 func (r *request) closeHandle(key layout.Key, stamp func(*layout.Node)) (cost int) {
-	const costOfReading = 8
 	handle := r.Must(key)
 	number, access := layout.ParseHandleHead(handle)
 	orphan := r.Get(layout.Orphans.Of(number))

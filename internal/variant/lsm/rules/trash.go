@@ -12,10 +12,10 @@ import (
 
 func (r *request) spanMillis() uint64 { return cmp.Or(r.Settings().SpanMillis, meta.SpanMillis) }
 
-// trashDeadline returns the end of the span that comes so many after the present one (§20).
-func (r *request) trashDeadline(spans uint64) uint64 {
+// trashDeadline returns the deadline of a record that is put now (§20).
+func (r *request) trashDeadline() uint64 {
 	span := r.spanMillis()
-	return (r.LeaseTime/span + 1 + spans) * span
+	return (r.LeaseTime/span + 1 + meta.PeriodSpans) * span
 }
 
 // byCaller returns the front of a record that the caller puts.
@@ -24,14 +24,7 @@ func (r *request) byCaller(kind meta.TrashKind, account uint64) layout.Trashed {
 }
 
 func (r *request) putTrash(record layout.Trashed, node *layout.Node, at layout.Place) {
-	if !r.hasRules6() {
-		return
-	}
-	spans := uint64(meta.PeriodSpans)
-	if record.Kind == meta.OverwrittenAgain {
-		spans = 1
-	}
-	r.Insert(layout.TrashKey(r.trashDeadline(spans), at, node.Version), record.Encode(node))
+	r.Insert(layout.TrashKey(r.trashDeadline(), at, node.Version), record.Encode(node))
 	r.countTrash(record, node, +1)
 }
 
@@ -41,11 +34,11 @@ func (r *request) countTrash(record layout.Trashed, node *layout.Node, sign int6
 	switch {
 	case record.Kind == meta.Destroyed:
 		room = node.Footprint()
-	case r.hasRules7() && node.Type == meta.TypeSymlink:
+	case node.Type == meta.TypeSymlink:
 		room += node.Size
 	}
 	r.Raise(layout.Used(record.UID), sign*int64(room))
-	r.Raise(layout.Gauge{Kind: meta.GaugeRecords}, sign)
+	r.Raise(recordsGauge, sign)
 	if len(node.Locator) != 0 && (record.Kind == meta.Destroyed || record.Kind == meta.Overwritten) {
 		r.Raise(layout.Gauge{Kind: meta.GaugeTrashBytes, Number: record.Account}, sign*int64(node.Size))
 		r.Raise(layout.Gauge{Kind: meta.GaugeTrashBytes}, sign*int64(node.Size))
@@ -57,14 +50,11 @@ func (r *request) resize(file *inode) {
 	old := file.Node
 	r.setSize(&file.Node)
 	isSame := file.Size == old.Size && bytes.Equal(file.Digest, old.Digest) && bytes.Equal(file.Locator, old.Locator)
-	if !r.hasRules6() || isSame || !r.isWorthKeeping(&old, file.handle) {
+	if isSame || !r.isWorthKeeping(&old, file.handle) {
 		return
 	}
-	file.Overwritten = r.trashDeadline(meta.PeriodSpans)
+	file.Overwritten = r.trashDeadline()
 	record := r.byCaller(meta.Overwritten, r.accountOf(file))
-	if !r.hasRules7() && old.Overwritten == file.Overwritten {
-		record.Kind = meta.OverwrittenAgain
-	}
 	r.putTrash(record, &old, file.plain())
 	r.needRoom(r.Caller.UID, record.Account)
 }
@@ -73,7 +63,7 @@ func (r *request) resize(file *inode) {
 func (r *request) isWorthKeeping(old *layout.Node, handle meta.Access) bool {
 	hadContents := len(old.Digest) != 0 || len(old.Locator) != 0
 	byItsMaker := handle&layout.Creating != 0 || r.has(meta.Created) && r.owns(old.Access)
-	return hadContents || r.hasRules7() && (old.Overwritten != 0 || !byItsMaker)
+	return hadContents || old.Overwritten != 0 || !byItsMaker
 }
 
 func (r *request) trashPosition() layout.Key { return layout.TrashKey(r.Cursor, r.hint(), r.Start) }
@@ -100,19 +90,35 @@ func (r *request) dropRecord(key layout.Key, value []byte) (xattrs int) {
 	return int(node.LargeXattrs)
 }
 
+var (
+	recordsGauge = layout.Gauge{Kind: meta.GaugeRecords}
+	sweptGauge   = layout.Gauge{Kind: meta.GaugeSwept}
+)
+
+// lapsedTrash has an allowance that follows what was put in the trash since the last purge (§13).
 func (p *purge) lapsedTrash() {
+	if !p.hasRules8() {
+		p.dropLapsed(meta.PurgeWork)
+		return
+	}
+	added := p.Gauge(recordsGauge) - p.Gauge(sweptGauge) + p.unseenTrash
+	p.dropLapsed(meta.PurgeWork + 2*int(min(max(added, 0), meta.PurgeFollows)))
+	p.Put(sweptGauge.Key(), layout.EncodeGauge(p.Gauge(recordsGauge)))
+}
+
+func (p *purge) dropLapsed(allowance int) {
 	period := meta.PeriodSpans * p.spanMillis()
 	front := p.TrashFront()
 	end := layout.TrashFrom(p.LeaseTime - period + 1)
-	if !p.hasRules6() || p.LeaseTime < period || front.Compare(end) >= 0 {
+	if p.LeaseTime < period || front.Compare(end) >= 0 {
 		return
 	}
-	lapsed := p.ScanBelow(front, &end, meta.PurgeWork+1)
+	lapsed := p.ScanBelow(front, &end, allowance+1)
 	for spent := 0; lapsed.Valid(); lapsed.Next() {
 		spent += 1 + p.dropRecord(lapsed.Key, lapsed.Value)
 		p.Raise(layout.Gauge{Kind: meta.GaugeLapsed}, 1)
-		if spent >= meta.PurgeWork {
-			p.isBehind = true
+		p.isBehind = spent >= meta.PurgeWork
+		if spent >= allowance {
 			break
 		}
 	}

@@ -21,14 +21,11 @@ func (r *request) makeInode() {
 	r.guardDirectory(at.way)
 	r.refuse(meta.NotPermitted, r.makesDevice() && !r.isSuperuser())
 	r.refuse(meta.NoSpace, opens && (r.isOutOf(live.Handles) || r.LeaseMode != 0 && r.isOutOf(live.Leases)))
-	r.refuse(meta.Retained, r.hasRules6() && at.way.defaultOfLast().mode != 0)
+	r.refuse(meta.Retained, at.way.defaultOfLast().mode != 0)
 	if r.refused() {
 		return
 	}
 	made := &inode{Node: r.newNode(at), place: at, gainsWriter: opens && r.Access&meta.Write != 0}
-	if r.Op == meta.OpCreate {
-		r.seal(made, made.gainsWriter)
-	}
 	r.charge.Account = r.accountAt(at.way)
 	r.charge.Gained = made.Charge()
 	r.needRoom(r.Caller.UID, r.charge.Account)
@@ -99,15 +96,10 @@ func (r *request) inherit(node *layout.Node, w way) {
 	} else if !r.maySetgid(node.GID) {
 		node.Mode &^= setgid
 	}
-	if !r.hasRules6() && directory.Parts&layout.HasRetention != 0 && (node.IsDirectory() || node.Type == meta.TypeFile) {
-		defaults := layout.ParseNode(directory.Node)
-		node.DefaultMode = defaults.DefaultMode
-		node.DefaultPeriod = defaults.DefaultPeriod
-	}
 	if w.isInVault() {
 		node.IsMember = true
 		node.Since = r.LeaseTime
-		if r.hasRules6() && r.makesPlaceholder() {
+		if r.makesPlaceholder() || r.hasRules8() && r.has(meta.Abandon) && !node.IsDirectory() {
 			node.State = layout.Abandoned
 		}
 	}
@@ -144,13 +136,9 @@ func (r *request) link() {
 	r.refuse(meta.NotPermitted, file.IsMember || to.way.isInVault())
 	r.refuse(meta.CrossVolume, r.accountAt(file.way) != r.charge.Account)
 	r.refuse(meta.TooManyLinks, file.Nlink() >= meta.MaxLinks)
-	r.refuse(meta.Retained, r.isProtectedFromChange(file) || r.hasRules6() && r.lasts(file.Retention))
+	r.refuse(meta.Retained, r.isProtectedFromChange(file) || r.lasts(file.Retention))
 	r.refuse(meta.NotPermitted, !r.owns(file.Access))
-	if r.hasRules6() {
-		r.refuse(meta.Retained, to.way.defaultOfLast().mode != 0)
-	} else {
-		r.linkUnderDefaults(file, to)
-	}
+	r.refuse(meta.Retained, to.way.defaultOfLast().mode != 0)
 	if r.refused() {
 		return
 	}
@@ -168,8 +156,16 @@ func (r *request) link() {
 	r.setLinks(file, file.Nlink()+1)
 	r.save(file)
 	r.attach(&file.Node, to)
+	r.arrive(file, to)
 	r.announce(meta.EventCreated, file, to)
 	r.replyAttr(file)
+}
+
+// arrive records that Link or Rename gives an inode a place.
+func (r *request) arrive(i *inode, at place) {
+	if r.hasRules8() {
+		r.RecordArrival(i.Inode, at.way.directory())
+	}
 }
 
 // refuseTaking has the cases in which the caller may not take an entry.
@@ -179,7 +175,7 @@ func (r *request) refuseTaking(i *inode) {
 	r.refuse(meta.NotPermitted, directory.Mode&sticky != 0 && !r.owns(directory) && !r.owns(i.Access))
 	r.refuse(meta.NotPermitted, !r.isOperator() && r.isVolume(i))
 	r.refuse(meta.NotPermitted, !r.isOperator() && i.isForward())
-	r.refuse(meta.VersionMismatch, r.hasRules7() && r.Cursor != 0 && i.Version >= r.Cursor && i.isForward())
+	r.refuse(meta.VersionMismatch, r.Cursor != 0 && i.Version >= r.Cursor && i.isForward())
 }
 
 func (i *inode) isForward() bool {
@@ -241,7 +237,9 @@ func (r *request) rename() {
 	r.guardTarget(target)
 	r.refuse(meta.Exists, target != nil && r.has(meta.NoReplace))
 	r.refuse(meta.NotFound, target == nil && r.has(meta.Exchange))
-	if r.refused() || target != nil && target.Inode == source.Inode {
+	isSame := target != nil && target.Inode == source.Inode
+	r.refuseFinishing(source, isSame)
+	if r.refused() || isSame {
 		return
 	}
 	moves := []move{{source, to}}
@@ -262,26 +260,55 @@ func (r *request) rename() {
 		r.announce(meta.EventMovedTo, m.inode, m.to)
 		r.detach(m.inode)
 	}
+	crosses := from.way.directory() != to.way.directory()
 	for _, m := range moves {
+		m.place = m.to
 		m.Prefix = 0
+		r.stamp(&m.Node)
+		if crosses && m.IsDirectory() {
+			r.noteOpened(&m.Node)
+		}
+		r.finishFile(m.inode)
 		if m.IsShared() {
-			r.save(m.inode)
-		} else {
-			r.stamp(&m.Node)
+			r.putNode(m.inode)
 		}
 		r.attach(&m.Node, m.to)
 		if m.IsDirectory() {
 			r.Foretell(entryKey(&m.Node, m.to.plain()), m.Encode())
 		}
 	}
-	if !r.hasRules6() {
-		return
-	}
 	for _, m := range moves {
 		r.protect(m.inode, m.to.way)
-		if m.IsDirectory() && from.way.directory() != to.way.directory() {
+		if crosses && m.IsDirectory() {
 			r.RecordMove(m.Inode)
 		}
+		r.arrive(m.inode, m.to)
+	}
+}
+
+// refuseFinishing has the rows of Rename that say what Whole, AndRetain and AndHold may be asked of.
+func (r *request) refuseFinishing(source *inode, isSame bool) {
+	if !r.has(meta.Whole | meta.AndRetain | meta.AndHold) {
+		return
+	}
+	var digest meta.Digest
+	copy(digest[:], source.Digest)
+	r.refuse(meta.Invalid, isSame || source.IsDirectory() || source.Nlink() > 1)
+	r.refuse(meta.NotPermitted, r.has(meta.Whole|meta.AndRetain) && !r.owns(source.Access))
+	r.refuse(meta.NotPermitted, r.has(meta.AndHold) && !r.isOperator())
+	r.refuse(meta.VersionMismatch, r.has(meta.Whole) && source.Type == meta.TypeFile && (r.Size != source.Size || r.Digest != digest))
+}
+
+// finishFile has the effects of those three flags on a file that has been stamped at its new place. The caller puts the node.
+func (r *request) finishFile(file *inode) {
+	if r.has(meta.Whole) && file.IsMember {
+		file.State = layout.Closed
+	}
+	if r.has(meta.AndRetain) {
+		r.giveRetention(file)
+	}
+	if r.has(meta.AndHold) {
+		r.addHold(file)
 	}
 }
 
@@ -318,4 +345,7 @@ func (r *request) refuseRename(moves []move, target *inode) {
 	r.refuse(meta.CrossVolume, sourceVault != 0 && crossing(func(m move) bool { return m.IsDirectory() }))
 	r.refuse(meta.CrossVolume, crossing(func(m move) bool { return m.to.way.defaultOfLast().mode != 0 }))
 	r.refuseUnclosed(target)
+	if r.has(meta.AndRetain) {
+		r.refuseRetention(source)
+	}
 }

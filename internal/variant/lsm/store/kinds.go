@@ -15,7 +15,7 @@ type kind struct {
 
 var (
 	// liveKind is written constantly, and read when the store opens.
-	liveKind = &kind{folder: "live", tables: "abghjklmorsuwz", memoryShare: 64}
+	liveKind = &kind{folder: "live", tables: "abghjklmorsuvwz", memoryShare: 64}
 	// treeKind is read when the directory cache misses.
 	treeKind = &kind{folder: "tree", tables: "dq", filterBits: 10, hasNodes: true, memoryShare: 256}
 	// filesKind is nearly all the reads.

@@ -35,6 +35,7 @@ func (h *History) warmLists(tx *Tx) {
 	warm.List(tx.marks)
 	warm.List(tx.passed)
 	warm.List(tx.rises)
+	warm.List(tx.arrived)
 	warm.List(tx.assumed.unusual)
 	warm.Text(tx.assumed.claimant.Name)
 	warm.ListToWrite(tx.sealed)

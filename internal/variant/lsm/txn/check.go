@@ -56,7 +56,7 @@ func (tx *Tx) Is(caller *meta.Caller, fact live.Standing) bool {
 }
 
 // AssumesAdmitted reports whether the run may take it that its session and its request ID refuse nothing.
-// A guess of a write does, since the serial stage has to load them anyway.
+// A guess of a write does, since the serial stage has to load them anyway. Its commit then frees retry records.
 func (tx *Tx) AssumesAdmitted(call *meta.Call) bool {
 	if !tx.writing || call.Session == 0 || call.Op.NeedsID() && call.ID == 0 {
 		return false
@@ -65,6 +65,7 @@ func (tx *Tx) AssumesAdmitted(call *meta.Call) bool {
 	tx.assumed.attempt.Session = call.Session
 	if call.Op.NeedsID() {
 		tx.assumed.attempt.ID = call.ID
+		tx.assumed.attempt.Unanswered = call.Unanswered
 	}
 	return true
 }
@@ -98,7 +99,7 @@ func Survey[T any](tx *Tx, look func(*live.Tables) T) T {
 // Holds reports whether a guess of a write would go the same way if it ran now.
 func (r *Round) Holds(tx *Tx) bool {
 	h := r.history
-	if !tx.guessing || tx.unchecked || !tx.scansHold(tx.at) || !r.haveArrived(tx.foreseen) || !h.reshaped.areIntact(tx.passed, tx.at) {
+	if !tx.guessing || tx.unchecked || !tx.scansHold(tx.at) || !r.cameTrue(tx.foreseen) || !h.reshaped.areIntact(tx.passed, tx.at) {
 		return false
 	}
 	for i, m := range tx.marks {

@@ -18,6 +18,15 @@ func (tx *Tx) Raise(gauge layout.Gauge, by int64) {
 	}
 }
 
+// Gauge returns a figure with all that has been committed. To a guess that is only a hint.
+func (tx *Tx) Gauge(gauge layout.Gauge) int64 {
+	if tx.serial != nil {
+		return tx.serial.gauge(gauge)
+	}
+	tx.unchecked = true
+	return layout.ParseGauge(tx.Get(gauge.Key()))
+}
+
 // gauge returns a figure as the round has left it so far.
 func (r *Round) gauge(gauge layout.Gauge) int64 {
 	return layout.ParseGauge(r.history.live.Get(gauge.Key())) + r.history.rises[gauge]

@@ -77,11 +77,11 @@ type History struct {
 	// rises has what the open round adds to each gauge.
 	rises map[layout.Gauge]int64
 	// recent belongs to the serial stage.
-	recent   *recent
-	reshaped *reshaped
-	arrivals arrivals
-	trails   trails
-	ranges   sharedRanges
+	recent       *recent
+	reshaped     *reshaped
+	foretellings foretellings
+	trails       trails
+	ranges       sharedRanges
 
 	mu     sync.Mutex
 	rounds []*round
@@ -102,19 +102,19 @@ func NewHistory(s *store.Store, memoryBytes int64) (*History, error) {
 		return nil, err
 	}
 	h := &History{
-		store:    s,
-		live:     tables,
-		buckets:  new([buckets]bucket),
-		order:    new(order),
-		rises:    map[layout.Gauge]int64{},
-		recent:   new(recent),
-		trails:   make(trails, memoryBytes/memoryForTrail+1),
-		ranges:   newSharedRanges(memoryBytes),
-		reshaped: new(reshaped),
-		arrivals: arrivals{expected: map[string]arrival{}},
-		stored:   Snapshot{Base: layout.ParseGlobals(tables.Get(layout.Globals.Of(0))).Base},
-		pins:     map[Tick]int{},
-		untidy:   make(chan struct{}, 1),
+		store:        s,
+		live:         tables,
+		buckets:      new([buckets]bucket),
+		order:        new(order),
+		rises:        map[layout.Gauge]int64{},
+		recent:       new(recent),
+		trails:       make(trails, memoryBytes/memoryForTrail+1),
+		ranges:       newSharedRanges(memoryBytes),
+		reshaped:     new(reshaped),
+		foretellings: foretellings{expected: map[string]foretelling{}},
+		stored:       Snapshot{Base: layout.ParseGlobals(tables.Get(layout.Globals.Of(0))).Base},
+		pins:         map[Tick]int{},
+		untidy:       make(chan struct{}, 1),
 	}
 	h.latest.Store(new(h.stored))
 	h.trashFront.Store(new(layout.TrashFrom(0)))

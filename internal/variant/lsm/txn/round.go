@@ -7,7 +7,6 @@ import (
 	"ledgerline/internal/core/variant"
 	"ledgerline/internal/variant/lsm/layout"
 	"ledgerline/internal/variant/lsm/live"
-	"ledgerline/meta"
 )
 
 // Round is the serial stage at work on one round. It holds the lock of the live tables, and no other reader sees its changes until End.
@@ -16,7 +15,6 @@ type Round struct {
 	history  *History
 	pin      Pin
 	wallTime int64
-	rules    meta.Rules
 	// sorted is how many of its changes a scan can already find.
 	sorted int
 	// Fetches counts what its transactions asked of the store.
@@ -27,7 +25,8 @@ type Round struct {
 func (h *History) Begin(next *variant.Round, pin Pin) *Round {
 	const usualChangesInWrite = 4
 	h.live.Lock()
-	r := &Round{history: h, pin: pin, wallTime: next.WallTime, rules: next.Rules}
+	h.live.Obey(next.Rules)
+	r := &Round{history: h, pin: pin, wallTime: next.WallTime}
 	r.Snapshot = Snapshot{Tick: h.Latest().Tick + 1, Round: next.Number}
 	r.changes = make([]*change, 0, usualChangesInWrite*len(next.Writes))
 	return r
@@ -43,6 +42,9 @@ func (r *Round) Enter(tx *Tx) {
 func (r *Round) Commit(tx *Tx, number uint64) {
 	if !tx.guessing {
 		Seal(tx)
+	}
+	if tx.assumed.attempt.Unanswered != 0 {
+		r.free(tx.assumed.attempt)
 	}
 	const manyWrites = 8
 	if !tx.guessing && len(tx.writes) >= manyWrites {
@@ -66,6 +68,9 @@ func (r *Round) Commit(tx *Tx, number uint64) {
 	}
 	for _, directory := range tx.moved {
 		r.applyMove(directory)
+	}
+	for _, arrival := range tx.arrived {
+		r.applyArrival(arrival)
 	}
 	if len(tx.posts) > 0 {
 		r.applyPosts(tx)

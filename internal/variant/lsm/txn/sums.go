@@ -77,14 +77,14 @@ func (r *Round) exceedsLimit(c Charge) bool {
 		return false
 	}
 	account := layout.ParseAccount(r.history.live.Get(layout.Accounts.Of(c.Account)))
-	return c.Files > 0 && exceeds(account.Files, uint64(c.Files), r.fileLimitOf(account)) ||
+	return c.Files > 0 && exceeds(account.Files, uint64(c.Files), fileLimitOf(account)) ||
 		c.Gained > c.Lost && exceeds(account.Bytes, c.Gained-c.Lost, account.ByteLimit)
 }
 
 // fileLimitOf leaves out the mark of an account that awaits its first count (§10).
-func (r *Round) fileLimitOf(account layout.Account) uint64 {
+func fileLimitOf(account layout.Account) uint64 {
 	const lowBits = 56
-	if r.rules >= meta.Rules7 && account.FileLimit>>lowBits == meta.AwaitingMark {
+	if account.FileLimit>>lowBits == meta.AwaitingMark {
 		return account.FileLimit & (1<<lowBits - 1)
 	}
 	return account.FileLimit
@@ -137,6 +137,38 @@ func (r *Round) applyMove(directory uint64) {
 	}
 }
 
+// RecordArrival is RecordMove for the arrival records.
+func (tx *Tx) RecordArrival(inode, directory uint64) {
+	tx.arrived = append(tx.arrived, layout.Arrival{Inode: inode, Directory: directory})
+}
+
+func (r *Round) applyArrival(arrival layout.Arrival) {
+	count := layout.ParseUint(r.history.live.Get(layout.Arrivals.Of(0))) + 1
+	r.put(layout.Arrivals.Of(0), nil, layout.Writer(nil).Uint(count))
+	r.put(layout.ArrivalKey(count), nil, arrival.Encode(count))
+}
+
+// Free frees the retry records of a write that is run in the serial stage. That stands whatever the answer, so it is done at once, and the run sees the result.
+func (tx *Tx) Free(session, unanswered uint64) {
+	tx.serial.free(live.Attempt{Session: session, Unanswered: unanswered})
+}
+
+func (r *Round) free(attempt live.Attempt) {
+	tables := r.history.live
+	var buffer [meta.FreeRetries]uint64
+	for _, id := range tables.AppendAnswered(buffer[:0], attempt) {
+		r.put(layout.RetryKey(attempt.Session, id), nil, nil)
+	}
+	floor := attempt.Unanswered - 1
+	if tables.FloorOf(attempt.Session) >= floor {
+		return
+	}
+	key := layout.Sessions.Of(attempt.Session)
+	session := layout.ParseSession(tables.Get(key))
+	session.Floor = floor
+	r.put(key, nil, session.Encode())
+}
+
 // post is an event that has yet to be given its sequence.
 type post struct {
 	watch layout.Key
@@ -170,7 +202,7 @@ func (r *Round) applyPosts(tx *Tx) {
 			continue
 		}
 		watch := layout.ParseWatch(r.history.live.Get(p.watch))
-		watch.Jump(r.history.live.Settings().Leap, r.rules)
+		watch.Jump(r.history.live.Settings().Leap)
 		for i, other := range tx.posts {
 			if other.watch.Equal(p.watch) {
 				changes[i].set(r.history, layout.Events.Pair(watch.Number, watch.Next), nil, events[other.start:other.end:other.end])

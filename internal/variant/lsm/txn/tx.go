@@ -27,7 +27,7 @@ type Tx struct {
 	leads [2]*Trail
 	// memo outlasts a run, so that a second run need not wait for the disk.
 	memo memo
-	// foretold, which also outlasts a run, is the keys that it has put in the arrivals.
+	// foretold, which also outlasts a run, is the keys that it has put in the foretellings.
 	foretold []string
 }
 
@@ -43,7 +43,7 @@ type trace struct {
 	passed  []uint32
 	scans   []*shelf
 	assumed assumptions
-	// foreseen are the shapes that it took from the arrivals, and strayed says that it looked there in vain.
+	// foreseen are the shapes that it took from the foretellings, and strayed says that it looked there in vain.
 	foreseen []read
 	strayed  bool
 	// unchecked says that it depends on something that it did not record, so it can only warm the memo.
@@ -56,6 +56,7 @@ type trace struct {
 	rises     []gaugeRise
 	prolonged prolonging
 	moved     []uint64
+	arrived   []layout.Arrival
 	posts     []post
 	events    []byte
 	// sealed has a change for each write and then each touch, from Seal on.
@@ -183,6 +184,7 @@ func (tx *Tx) Discard() {
 	tx.rises = tx.rises[:0]
 	tx.prolonged = prolonging{}
 	tx.moved = tx.moved[:0]
+	tx.arrived = tx.arrived[:0]
 	tx.sealed = nil
 	tx.events = tx.events[:0]
 }

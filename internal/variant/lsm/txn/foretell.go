@@ -6,16 +6,16 @@ import (
 	"ledgerline/internal/variant/lsm/layout"
 )
 
-// arrivals are the places to which the guesses of living plans move directories. A client may use such a path
+// foretellings are the places to which the guesses of living plans move directories. A client may use such a path
 // before the move is applied, and a guess that stopped there would leave the serial stage to fetch what lies beyond.
 //
 // Nothing in it need be true: a read that comes from here is always checked.
-type arrivals struct {
+type foretellings struct {
 	mu       sync.RWMutex
-	expected map[string]arrival
+	expected map[string]foretelling
 }
 
-type arrival struct {
+type foretelling struct {
 	node []byte
 	by   *Tx
 }
@@ -27,10 +27,10 @@ func (tx *Tx) Foretell(key layout.Key, node []byte) {
 	}
 	encoded := key.Encoded()
 	tx.foretold = append(tx.foretold, encoded)
-	a := &tx.pin.history.arrivals
+	a := &tx.pin.history.foretellings
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.expected[encoded] = arrival{node, tx}
+	a.expected[encoded] = foretelling{node, tx}
 }
 
 // HasForetold reports whether any run since the last reset has moved a directory.
@@ -40,7 +40,7 @@ func (tx *Tx) retract() {
 	if !tx.HasForetold() {
 		return
 	}
-	a := &tx.pin.history.arrivals
+	a := &tx.pin.history.foretellings
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, key := range tx.foretold {
@@ -57,7 +57,7 @@ func (tx *Tx) Foresee(key layout.Key) (node []byte) {
 	if !tx.guessing {
 		return nil
 	}
-	a := &tx.pin.history.arrivals
+	a := &tx.pin.history.foretellings
 	a.mu.RLock()
 	node = a.expected[key.Encoded()].node
 	a.mu.RUnlock()
@@ -76,7 +76,7 @@ func (tx *Tx) Foresee(key layout.Key) (node []byte) {
 // HasStrayed reports whether the last run missed a directory, which a guess that had not yet run may move there.
 func (tx *Tx) HasStrayed() bool { return tx.strayed }
 
-func (r *Round) haveArrived(foreseen []read) bool {
+func (r *Round) cameTrue(foreseen []read) bool {
 	for _, expected := range foreseen {
 		last, _ := r.history.around(expected.key, expected.hash, r.Tick)
 		if last == nil || last.value == nil || !layout.SameShape(expected.value, last.value) {
