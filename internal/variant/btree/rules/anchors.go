@@ -43,9 +43,9 @@ func (t *task) billAnchors(i *inode, r retention, ways ...way) {
 	}
 }
 
-// billArrival adds what an inode that Override may move raises on a way: for its own retention, and for those below it.
-func (t *task) billArrival(i *inode, w way) {
-	t.billAnchors(i, i.retention, w)
+// billCarried adds what an inode raises on a way: for the retention that it will have, and for those below it.
+func (t *task) billCarried(i *inode, r retention, w way) {
+	t.billAnchors(i, r, w)
 	if i.governanceSecond > secondOf(t.now) {
 		t.billRaise(w, meta.Governance, i.governanceSecond)
 	}

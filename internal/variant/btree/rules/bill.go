@@ -21,6 +21,8 @@ type bill struct {
 	disturbed directorySet
 	// rises are added while the write has its effects, and refuse nothing.
 	rises []rise
+	// arrivals is filled up with zeros. They refuse nothing either.
+	arrivals [2]arrival
 }
 
 func (b *bill) clear() { *b = bill{events: b.events[:0], rises: b.rises[:0]} }
@@ -63,7 +65,7 @@ func (t *task) approve(account uint64) meta.Code {
 		return meta.NeedsHeavy
 	}
 	a := t.account(account)
-	if b.files > 0 && exceeds(a.files, uint64(b.files), t.bindingFileLimit(a)) {
+	if b.files > 0 && exceeds(a.files, uint64(b.files), a.bindingFileLimit()) {
 		return meta.NoSpace
 	}
 	if b.addedBytes > b.freedBytes && !b.isOfSetting && exceeds(a.bytes, b.addedBytes-b.freedBytes, a.byteLimit) {
@@ -82,9 +84,9 @@ func (t *task) approve(account uint64) meta.Code {
 }
 
 // bindingFileLimit leaves out the mark of an account that awaits its first count (§10).
-func (t *task) bindingFileLimit(a account) uint64 {
+func (a account) bindingFileLimit() uint64 {
 	const lowBits = 56
-	if a.fileLimit>>lowBits == meta.AwaitingMark && t.isSince7() {
+	if a.fileLimit>>lowBits == meta.AwaitingMark {
 		return a.fileLimit & (1<<lowBits - 1)
 	}
 	return a.fileLimit
@@ -122,10 +124,11 @@ func (t *task) approveChange(i *inode) meta.Code {
 	return code
 }
 
-// pay brings an approved bill into its account and the gauges. This may come later than the write, but bills
+// pay brings an approved bill into its account, the gauges and the arrivals. This may come later than the write, but bills
 // must be paid in the order of their writes, since sums that stop at a bound do not commute.
 func (t *task) pay(b *bill) {
 	t.ledger.payRises(b)
+	t.machine.arrivals.record(b)
 	if b.files == 0 && b.addedBytes == b.freedBytes {
 		return
 	}

@@ -30,6 +30,7 @@ const (
 	sessionTable   = 's'
 	trashTable     = 't'
 	sharesTable    = 'u'
+	arrivalTable   = 'v'
 	watchTable     = 'w'
 	xattrTable     = 'x'
 	valueTable     = 'y'

@@ -9,9 +9,6 @@ func (t *task) stamp(i *inode) {
 	i.ctime = t.now
 	if i.isMember && !i.isDirectory() {
 		i.since = t.leaseTime
-		if i.state == abandoned && !t.isSince6() {
-			i.state = plain
-		}
 	}
 }
 
@@ -131,7 +128,7 @@ func (t *task) remove(i *inode) {
 	isDestroyed := i.links <= 1 && t.opened(i.number).handles == 0
 	if isDestroyed {
 		t.destroy(i)
-	} else if t.isSince6() {
+	} else {
 		t.discard(meta.Unlinked, i)
 	}
 	t.detach(i)

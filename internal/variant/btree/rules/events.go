@@ -25,10 +25,7 @@ func changeOf(i *inode) event {
 // echoesOf returns a shared file's change at each of its other places (§12). It returns none,
 // and false, if the file is wide or its spread is too much for a light write.
 func (t *task) echoesOf(file *inode) (echoes []event, inReach bool) {
-	steps := meta.MaxSpread
-	if t.isLight() {
-		steps = meta.LightSteps
-	}
+	steps := t.spreadLimit()
 	// Each other place is at least one step away.
 	if file.links-1 > uint64(steps) {
 		return nil, false
@@ -79,6 +76,14 @@ func (t *task) eventBody(e encoder, ev *event) encoder {
 		detail = uint64(t.Set)
 	case meta.OpSetXattr, meta.OpRemoveXattr, meta.OpHold, meta.OpUnhold:
 		text = t.Name
+	case meta.OpRename:
+		if t.has(meta.AndRetain) {
+			detail = uint64(t.RetainMode)
+			term = t.Until
+		}
+		if t.has(meta.AndHold) {
+			text = t.Name
+		}
 	case meta.OpRetain, meta.OpMakeVault:
 		detail = uint64(t.RetainMode)
 		term = int64(t.Period)
@@ -87,7 +92,7 @@ func (t *task) eventBody(e encoder, ev *event) encoder {
 		}
 	}
 	flags := t.Flags & (meta.Override | meta.Default)
-	if t.ledger.jobs.Has(ev.inode) || ev.carriesTree && t.isSince6() && !t.ledger.jobs.IsEmpty() {
+	if t.ledger.jobs.Has(ev.inode) || ev.carriesTree && !t.ledger.jobs.IsEmpty() {
 		flags |= meta.Missed
 	}
 	e = e.byte(byte(ev.kind)).int(t.now).string(t.Caller.Name).id(t.Caller.UID).uint(ev.inode)
@@ -147,7 +152,7 @@ func (t *task) address(events []event, appendBody func(encoder, *event) encoder)
 				concerned[class]++
 				if concerned[class] > meta.MaxFeeds {
 					p.letters = append(p.letters, letter{directory, class, nil})
-				} else if !t.isStale(w) && !told[w.feed] && ev.way[depth:].allows(&w.user, mayRead|maySearch) {
+				} else if !told[w.feed] && ev.way[depth:].allows(&w.user, mayRead|maySearch) {
 					record := t.claim(ev.appendPath(appendBody(t.room(), ev).uint(home), depth))
 					p.letters = append(p.letters, letter{directory, class, record})
 					p.bytes += len(record)

@@ -21,9 +21,6 @@ func (t *task) callersFeed(directory uint64) (w watch, exists bool) {
 	return w, w.watcher != nil && w.user.UID == t.Caller.UID
 }
 
-// isStale says that rounds which were lost may have given out a feed's next sequences (§19). One with a slot jumps instead.
-func (t *task) isStale(w watch) bool { return w.slot == 0 && w.feed < t.globals.leap }
-
 // isForeign says that the caller's feed was begun with other groups than the caller has now.
 func (t *task) isForeign(w watch) bool {
 	caller := &t.Caller.User
@@ -37,10 +34,8 @@ func hasGroupsOf(user, other *meta.User) bool {
 // hasProvisionalFeed says that a directory has a feed of the superuser's class which only a tool has asked for.
 func (t *task) hasProvisionalFeed(directory uint64) bool {
 	w := t.feedsOf(directory)[superuserClass]
-	return w.watcher != nil && t.isNoGroup(w.user.GID)
+	return w.watcher != nil && w.user.GID == meta.NoGroup
 }
-
-func (t *task) isNoGroup(gid uint32) bool { return gid == meta.NoGroup && t.isSince7() }
 
 type startWatch struct{ aloneOnSubject }
 
@@ -59,19 +54,17 @@ func (op startWatch) run(t *task) meta.Code {
 		return meta.AccessDenied
 	}
 	w, exists := t.callersFeed(i.number)
-	if !exists || t.isStale(w) || t.isForeign(w) {
+	if !exists || t.isForeign(w) {
 		if t.isOutOf(watchQuota) || op.feedsAbove(t, i) >= meta.MaxFeeds {
 			return meta.NoSpace
 		}
 		w = watch{feed: t.number, first: 4 * t.number, next: 4 * t.number}
-		if t.isSince6() {
-			w.numbering = newNumbering(t.ledger.freeSlot(), w.next)
-		}
+		w.numbering = newNumbering(t.ledger.freeSlot(), w.next)
 		w.watcher = &watcher{name: strings.Clone(t.Caller.Name), user: t.Caller.User}
 		w.user.Groups = slices.Clone(w.user.Groups)
 		t.endFeed(i.number, t.callersClass())
 		t.ledger.setWatch(i.number, t.callersClass(), w)
-	} else if t.isSuperuser() && t.hasProvisionalFeed(i.number) && !t.isNoGroup(t.Caller.GID) {
+	} else if t.isSuperuser() && t.hasProvisionalFeed(i.number) && t.Caller.GID != meta.NoGroup {
 		// Older views still have the old watcher.
 		adopted := *w.watcher
 		adopted.user.GID = t.Caller.GID
@@ -104,7 +97,7 @@ func (unwatch) run(t *task) meta.Code {
 	if !t.owns(&i.ownership) || t.isSuperuser() && !t.isOperator() && isAnothers {
 		return meta.NotPermitted
 	}
-	if !t.isSuperuser() || !t.isNoGroup(t.Caller.GID) || t.hasProvisionalFeed(i.number) {
+	if !t.isSuperuser() || t.Caller.GID != meta.NoGroup || t.hasProvisionalFeed(i.number) {
 		t.endFeed(i.number, t.callersClass())
 	}
 	if t.isOperator() && t.has(meta.Override) {
@@ -132,11 +125,7 @@ func (changes) open(t *task) (watch, cursor, meta.Code) {
 		code = meta.Invalid
 	case !t.may(&i.ownership, mayRead|maySearch):
 		code = meta.AccessDenied
-	case t.isForeign(w) || t.isStale(w) && t.Cursor >= w.next:
-		code = meta.CursorExpired
-	case w.slot == 0 && t.Cursor > w.next:
-		code = meta.Invalid
-	case !isNamed:
+	case t.isForeign(w) || !isNamed:
 		code = meta.CursorExpired
 	case sequence < w.next:
 		wanted := min(w.next-sequence, uint64(t.limit()))
@@ -160,7 +149,7 @@ func (op changes) run(t *task) meta.Code {
 		page.sections++
 		sequence++
 	}
-	if sequence < w.next || t.hasJobs && t.isSince6() {
+	if sequence < w.next || t.hasJobs {
 		t.reply = t.reply.byte(moreSection)
 	}
 	t.reply = t.reply.byte(cursorSection).uint(w.cursorOf(sequence))
@@ -187,7 +176,7 @@ func (changes) replyEvent(t *task, position uint64, record []byte) {
 	if !t.has(meta.WithDetails) {
 		return
 	}
-	if (op == meta.OpSetXattr || op == meta.OpRemoveXattr) && t.isSince7() && t.hidesXattr(string(text)) {
+	if (op == meta.OpSetXattr || op == meta.OpRemoveXattr) && t.hidesXattr(string(text)) {
 		text = nil
 	}
 	t.reply = t.reply.byte(detailSection).raw(beforeText).bytes(text).uint(directory)

@@ -15,8 +15,8 @@ const forecastSlots = 1 << 15
 // a rename before it uses the new path, so a plan that finds no entry asks here where the path will lead.
 // What it then fetches is true whether or not the rename happens, so a wrong forecast only wastes a read.
 type forecast struct {
-	secret   [2]uint64
-	arrivals [forecastSlots]atomic.Pointer[arrival]
+	secret  [2]uint64
+	renames [forecastSlots]atomic.Pointer[expectation]
 
 	mu sync.Mutex
 	// planning has the number of each round whose plan is being made, by a channel that is closed once it is.
@@ -49,11 +49,11 @@ func (f *forecast) awaitBefore(round uint64) {
 	}
 }
 
-// An arrival is a directory's node, with the key that it is expected to get.
-type arrival struct{ key, node []byte }
+// An expectation is a directory's node, with the key that it is expected to get.
+type expectation struct{ key, node []byte }
 
-func (f *forecast) slot(key []byte) *atomic.Pointer[arrival] {
-	return &f.arrivals[siphash.Hash(f.secret[0], f.secret[1], key)%forecastSlots]
+func (f *forecast) slot(key []byte) *atomic.Pointer[expectation] {
+	return &f.renames[siphash.Hash(f.secret[0], f.secret[1], key)%forecastSlots]
 }
 
 // expect notes that an inode is being renamed to a place. A file that moves is in the overlay, and needs no forecast.
@@ -62,7 +62,7 @@ func (f footprint) expect(i *inode, to place) {
 		return
 	}
 	key := f.key(directoryTable, to.directory().number, to.name)
-	f.machine.forecast.slot(key).Store(&arrival{bytes.Clone(key), bytes.Clone(i.record)})
+	f.machine.forecast.slot(key).Store(&expectation{bytes.Clone(key), bytes.Clone(i.record)})
 }
 
 // expected returns the directory that is on its way to a place, or nil.

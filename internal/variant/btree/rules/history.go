@@ -37,7 +37,7 @@ func (h *moveHistory) dropped() uint64 { return h.count - uint64(len(h.kept)) }
 
 // recordMove is for an inode that has crossed, or nil. A write that moves a directory runs by itself.
 func (t *task) recordMove(i *inode) {
-	if i == nil || !i.isDirectory() || !t.isSince6() {
+	if i == nil || !i.isDirectory() {
 		return
 	}
 	h := &t.machine.moves
@@ -76,6 +76,10 @@ type moves struct{}
 func (moves) declare(footprint) {}
 
 func (moves) run(t *task) meta.Code {
+	if t.has(meta.Arrivals) {
+		t.replyArrivals()
+		return meta.OK
+	}
 	h := &t.moves
 	var listed []uint64
 	if h.dropped() <= t.Cursor && t.Cursor < h.count {

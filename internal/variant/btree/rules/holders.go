@@ -53,7 +53,7 @@ func (t *task) checkHolders(orphan uint64) meta.Code {
 	if t.isLight() && counts.holders > meta.LightHolders {
 		return meta.NeedsHeavy
 	}
-	if t.isSince7() && counts.holders > meta.HeavyHolders {
+	if counts.holders > meta.HeavyHolders {
 		return meta.OK
 	}
 	for session := counts.firstHolder; session != 0; {

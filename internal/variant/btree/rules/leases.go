@@ -50,7 +50,7 @@ func (t *task) extendLease(number uint64, l lease) {
 	l.deadline = max(l.deadline, t.deadlineFor(uint64(t.TTL)))
 	t.ledger.setLease(number, l)
 	endsWithSession := l.space != 0 && t.TTL == meta.MaxTTLMillis
-	if t.isSince6() && !endsWithSession {
+	if !endsWithSession {
 		t.prolongSession(l.deadline)
 	}
 	t.replyLease(number, l)
@@ -81,7 +81,7 @@ func (t *task) rivalLock(wanted lease) uint64 {
 }
 
 // isOpenToLocks says that any handle on an inode may take a shared fcntl lock, and test for locks.
-func (t *task) isOpenToLocks(i *inode) bool { return i.number == meta.Root && t.isSince6() }
+func (i *inode) isOpenToLocks() bool { return i.number == meta.Root }
 
 type acquire struct{}
 
@@ -114,7 +114,7 @@ func (op acquire) lock(t *task, i *inode) meta.Code {
 	}
 	wanted := t.wantedLock(i)
 	switch {
-	case t.ownHandle().access&enough == 0 && !(enough == meta.Read && t.isOpenToLocks(i)):
+	case t.ownHandle().access&enough == 0 && !(enough == meta.Read && i.isOpenToLocks()):
 		return meta.AccessDenied
 	case t.rivalLock(wanted) != 0:
 		return meta.Conflict
@@ -134,7 +134,7 @@ func (acquire) isClosedToReader(t *task, i *inode) bool {
 		return true
 	}
 	allowed := meta.NameLocks
-	if len(locks) >= meta.CrowdLocks && t.isSince7() {
+	if len(locks) >= meta.CrowdLocks {
 		allowed = meta.FewLocks
 	}
 	if t.Caller.Admin || len(locks) < allowed {
@@ -197,7 +197,7 @@ func (getLease) testLock(t *task) meta.Code {
 	if code != meta.OK {
 		return code
 	}
-	if t.ownHandle().access&(meta.Read|meta.Write) == 0 && !t.isOpenToLocks(i) {
+	if t.ownHandle().access&(meta.Read|meta.Write) == 0 && !i.isOpenToLocks() {
 		return meta.AccessDenied
 	}
 	number := t.rivalLock(t.wantedLock(i))

@@ -29,8 +29,9 @@ type Ledger struct {
 	shares     table[string, uint64]
 	gauges     table[gaugeKey, int64]
 	caches     table[uint64, cacheRecord]
-	// moveRecords is nil once a machine has made its history of moves from it.
-	moveRecords moveRecords
+	// These two are nil once a machine has made its histories from them.
+	moveRecords    moveRecords
+	arrivalRecords *arrivalRecords
 
 	// These are by inode. A slice of locks ascends by number, and is replaced rather than changed.
 	openings table[uint64, openings]
@@ -82,23 +83,7 @@ func (s session) hasTimer() bool { return s.ttl != 0 || s.deadline != 0 }
 type holdings struct {
 	use             use
 	leases, handles sorted.Numbers
-	// retries ascend by slot.
-	retries []retry
-}
-
-type retry struct {
-	slot          uint16
-	id, leaseTime uint64
-	reply         []byte
-}
-
-func (r *retry) units() int64 { return int64(1 + len(r.reply)/meta.RetryUnitBytes) }
-
-func (h *holdings) findRetry(slot uint16) (position int, found bool) {
-	if int(slot) < len(h.retries) && h.retries[slot].slot == slot {
-		return int(slot), true
-	}
-	return slices.BinarySearchFunc(h.retries, slot, func(r retry, slot uint16) int { return int(r.slot) - int(slot) })
+	retries         retries
 }
 
 type handleKey struct{ session, number uint64 }
@@ -178,7 +163,7 @@ func NewLedger() *Ledger {
 	secret := [2]uint64{g.word(), g.word()}
 	scatter := g.scatterer()
 	byNumber := func(number uint64) uint64 { return scatter.of(number, 64) }
-	l := &Ledger{clients: map[string]*client{}, bans: map[string]int64{}, moveRecords: moveRecords{}}
+	l := &Ledger{clients: map[string]*client{}, bans: map[string]int64{}, moveRecords: moveRecords{}, arrivalRecords: new(arrivalRecords)}
 	l.sessions.rows.hash = byNumber
 	l.leases.rows.hash = byNumber
 	l.watches.rows.hash = byNumber
@@ -190,7 +175,7 @@ func NewLedger() *Ledger {
 	l.claims.rows.hash = byNumber
 	l.caches.rows.hash = byNumber
 	l.caching.hash = byNumber
-	l.gauges.rows.hash = func(key gaugeKey) uint64 { return scatter.of(key.number<<3^key.kind, 64) }
+	l.gauges.rows.hash = func(key gaugeKey) uint64 { return scatter.of(key.number<<4^key.kind, 64) }
 	l.handles.rows.hash = func(key handleKey) uint64 { return byNumber(byNumber(key.session) ^ key.number) }
 	l.holders.rows.hash = func(key holderKey) uint64 { return byNumber(byNumber(key.inode) ^ key.session) }
 	l.shares.rows.hash = func(name string) uint64 { return siphash.Hash(secret[0], secret[1], []byte(name)) }
@@ -328,58 +313,6 @@ func (l *Ledger) countLease(number uint64, counted lease, sign int64) {
 		locks = slices.Concat(locks[:position], locks[position+1:])
 	}
 	l.locks.set(counted.inode, locks, len(locks) > 0)
-}
-
-func (l *Ledger) retryIn(key retrySlot) (r retry, exists bool) {
-	held := l.sessions.rows.get(key.session).holdings
-	position, exists := held.findRetry(key.slot)
-	if exists {
-		r = held.retries[position]
-	}
-	return r, exists
-}
-
-// putRetry copies the reply.
-func (l *Ledger) putRetry(number uint64, r retry) {
-	held := l.sessions.rows.get(number).holdings
-	if held == nil {
-		held = l.hold(number, retryQuota, 1)
-		defer l.hold(number, retryQuota, -1)
-	}
-	rise := r.units()
-	var memory []byte
-	position, found := held.findRetry(r.slot)
-	if found {
-		rise -= held.retries[position].units()
-		memory = held.retries[position].reply
-	} else {
-		held.retries = slices.Insert(held.retries, position, retry{})
-	}
-	// Memory is used again unless that would keep more of it than the record is counted for.
-	if cap(memory) > len(r.reply)+meta.RetryUnitBytes/2 {
-		memory = nil
-	}
-	r.reply = append(memory[:0], r.reply...)
-	held.retries[position] = r
-	if rise != 0 {
-		l.hold(number, retryQuota, rise)
-	}
-}
-
-func (l *Ledger) deleteRetry(number uint64, slot uint16) {
-	held := l.sessions.rows.get(number).holdings
-	if held == nil {
-		return
-	}
-	position, found := held.findRetry(slot)
-	if !found {
-		return
-	}
-	l.hold(number, retryQuota, -held.retries[position].units())
-	held.retries = slices.Delete(held.retries, position, position+1)
-	if len(held.retries) < cap(held.retries)/4 {
-		held.retries = append([]retry(nil), held.retries...)
-	}
 }
 
 // setWatch puts a watch record, or deletes it if w is zero.

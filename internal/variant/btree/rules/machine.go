@@ -44,6 +44,7 @@ type Machine struct {
 
 	schedule   schedule
 	moves      moveHistory
+	arrivals   arrivalHistory
 	timers     *timers
 	generator  generator
 	purgedAt   time.Duration
@@ -51,8 +52,6 @@ type Machine struct {
 	// No trash record is below trashFront. isLapsing says that the latest purge may have left some that have lapsed.
 	trashFront []byte
 	isLapsing  bool
-	// gaveSlots says that a round of rules 6 has run, so every feed has a slot.
-	gaveSlots bool
 	// seed, report and fetches are those of the round in hand.
 	seed    [32]byte
 	report  report
@@ -66,6 +65,8 @@ func NewMachine(tree *store.Tree, ledger *Ledger, config Config, leaseTime uint6
 	m.timers.setClock(leaseTime, now)
 	m.moves = ledger.moveRecords.history()
 	ledger.moveRecords = nil
+	m.arrivals = ledger.arrivalRecords.history()
+	ledger.arrivalRecords = nil
 	m.trashFront = encoder(nil).stem(trashTable, 0)
 	m.overlay.scatter = g.scatterer()
 	m.overlay.hash = func(key []byte) uint64 { return tree.HashBy(new(store.Hint), key) }
@@ -78,8 +79,8 @@ func NewMachine(tree *store.Tree, ledger *Ledger, config Config, leaseTime uint6
 	m.surveyors.New = func() any { return newSurveyor(m) }
 	m.forecast.secret = [2]uint64{g.word(), g.word()}
 	m.forecast.planning = map[chan struct{}]uint64{}
-	// Only plans see this moment, and the oldest rules make them fetch the most.
-	m.desk.open(&m.overlay, &view{moment: moment{rules: meta.OldestRules, globals: ledger.globals, leaseTime: leaseTime, trashFront: m.trashFront, history: ledger.endRound()}})
+	// Only plans see this moment, and the newest rules make them fetch the most.
+	m.desk.open(&m.overlay, &view{moment: moment{rules: meta.NewestRules, globals: ledger.globals, leaseTime: leaseTime, trashFront: m.trashFront, history: ledger.endRound()}})
 	m.schedule = schedule{clerk: m.newTask(applying), minAhead: config.MinAhead}
 	for range config.Lanes {
 		m.schedule.lanes = append(m.schedule.lanes, &lane{task: m.newTask(applying)})
@@ -154,9 +155,11 @@ func (m *Machine) Apply(round *variant.Round, given variant.Plan, now time.Durat
 
 	oldGlobals := m.ledger.globals
 	oldMoves := m.moves
+	oldArrivals := m.arrivals.count
 	m.execute(round, p, out)
 	m.report.tables(m.ledger, oldGlobals)
 	m.moves.reportSince(oldMoves, &m.report)
+	m.arrivals.reportSince(oldArrivals, &m.report)
 	out.Fetches += int(m.fetches.Swap(0))
 	v := m.publish(*during)
 	m.report.handOver(out)
@@ -167,6 +170,7 @@ func (m *Machine) Apply(round *variant.Round, given variant.Plan, now time.Durat
 func (m *Machine) publish(end moment) *view {
 	end.globals = m.ledger.globals
 	end.moves = m.moves
+	end.arrivals = m.arrivals
 	end.hasJobs = !m.ledger.jobs.IsEmpty()
 	end.history = m.ledger.endRound()
 	v := &view{machine: m, moment: end}
@@ -201,9 +205,8 @@ func (m *Machine) execute(round *variant.Round, p *plan, out *variant.Results) {
 	if m.ledger.globals.base == 0 {
 		clerk.genesis()
 	}
-	if clerk.isSince6() && !m.gaveSlots {
-		clerk.giveSlots()
-		m.gaveSlots = true
+	if clerk.isSince8() && clerk.gauge(meta.GaugeSwitched, 0) == 0 {
+		m.ledger.setGauge(gaugeKey{kind: meta.GaugeSwitched}, max(clerk.now, 1))
 	}
 	announce := func(i int, t *touch) { *t = touch{lease: round.Decisions[i].ID, usesLeases: true} }
 	m.ledger.inTurns(len(round.Decisions), announce, func(i int) {

@@ -51,12 +51,11 @@ func (t *task) conceive(kind meta.Type) (birth, meta.Code) {
 	} else if !t.mayKeepSetgid(child.gid) {
 		child.mode &^= setgid
 	}
-	if !t.isSince6() && (child.isDirectory() || child.isRegular()) {
-		child.defaultMode = parent.defaultMode
-		child.defaultPeriod = parent.defaultPeriod
-	}
 	if parent.isVault || parent.isMember {
 		child.membership = membership{isMember: true, since: t.leaseTime}
+		if t.has(meta.Abandon) && !child.isDirectory() && t.isSince8() {
+			child.state = abandoned
+		}
 	}
 	return birth{p, parent, child}, meta.OK
 }
@@ -66,7 +65,7 @@ func (t *task) mayKeepSetgid(gid uint32) bool {
 }
 
 func (t *task) bear(b birth) meta.Code {
-	if t.isSince6() && b.directory().hasDefaultMode {
+	if b.directory().hasDefaultMode {
 		return meta.Retained
 	}
 	t.bill.files = 1
@@ -77,9 +76,6 @@ func (t *task) bear(b birth) meta.Code {
 	code := t.approve(t.accountOf(b.way))
 	if code != meta.OK {
 		return code
-	}
-	if len(t.bill.raised) > 0 {
-		b.parent = t.directoryAt(b.way)
 	}
 	t.useRoom(b.child.uid, b.child.roomTaken())
 	t.attach(b.child, b.way, b.name)
@@ -96,10 +92,7 @@ func (t *task) bear(b birth) meta.Code {
 type create struct{}
 
 func (create) declare(f footprint) {
-	p := f.onPlace(f.At, f.Path)
-	if p.way != nil && p.directory().hasDefaultMode && !f.isSince6() {
-		f.onWay(p.way)
-	}
+	f.onPlace(f.At, f.Path)
 	if f.has(meta.AndOpen) {
 		f.slowTo(inTurn)
 	}
@@ -115,8 +108,7 @@ func (create) run(t *task) meta.Code {
 		return meta.NoSpace
 	}
 	b.child.setContent(&t.Request)
-	t.seal(b.child, b.way, opens && t.Access&meta.Write != 0)
-	if t.isSince6() && b.child.isMember && t.Mode == 0 && t.Size == 0 && b.child.digest == nil {
+	if b.child.isMember && t.Mode == 0 && t.Size == 0 && b.child.digest == nil {
 		// Unlike at a closing (§9), the locator does not count here (§8).
 		b.child.state = abandoned
 	}
@@ -181,16 +173,12 @@ func (symlink) run(t *task) meta.Code {
 type link struct{}
 
 func (link) declare(f footprint) {
-	i := f.onSubject()
-	p := f.onPlace(f.ToAt, f.ToPath)
-	if i != nil && i.defaultMode != 0 && !f.isSince6() {
-		f.onWay(i.way)
-		f.onWay(p.way)
-	}
+	f.onSubject()
+	f.onPlace(f.ToAt, f.ToPath)
 	f.slowTo(byItself)
 }
 
-func (op link) run(t *task) meta.Code {
+func (link) run(t *task) meta.Code {
 	i, code := t.guardedSubject()
 	if code != meta.OK {
 		return code
@@ -209,18 +197,12 @@ func (op link) run(t *task) meta.Code {
 		return meta.CrossVolume
 	case i.nlink() >= meta.MaxLinks:
 		return meta.TooManyLinks
-	case t.isProtectedFromChange(i) || t.isSince6() && t.lasts(i.retention):
+	case t.isProtectedFromChange(i) || t.lasts(i.retention):
 		return meta.Retained
 	case !t.owns(&i.ownership):
 		return meta.NotPermitted
-	case t.isSince6() && p.directory().hasDefaultMode:
+	case p.directory().hasDefaultMode:
 		return meta.Retained
-	}
-	if !t.isSince6() {
-		code = op.applyDefault(t, i, p)
-		if code != meta.OK {
-			return code
-		}
 	}
 	t.bill.files = 1
 	t.bill.needRoom(t.Caller.UID)
@@ -241,19 +223,7 @@ func (op link) run(t *task) meta.Code {
 	t.stamp(i)
 	t.replyAttr(i)
 	t.attach(i, p.way, p.name)
+	t.arrive(i)
 	t.recount(t.directoryAt(p.way), tallyOf(i))
-	return meta.OK
-}
-
-// applyDefault keeps a file from escaping a default by way of a further place (§19).
-func (link) applyDefault(t *task, i *inode, to place) meta.Code {
-	enters := i.entersDefault(to)
-	if enters && i.isRegular() && isWeakerDefault(i.defaultMode, i.defaultPeriod, &t.directoryAt(to.way).node) {
-		return meta.CrossVolume
-	}
-	if i.defaultMode != 0 && (enters || !i.isDraft) {
-		t.startDefault(i, true)
-		t.billAnchors(i, i.retention, i.way, to.way)
-	}
 	return meta.OK
 }

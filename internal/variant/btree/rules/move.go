@@ -24,7 +24,7 @@ func (t *task) mayTake(i *inode) meta.Code {
 		return meta.NotPermitted
 	case (t.isVolume(i) || t.isForward(i)) && !t.isOperator():
 		return meta.NotPermitted
-	case t.Cursor != 0 && t.isSince7() && t.isForward(i) && i.version >= t.Cursor:
+	case t.Cursor != 0 && t.isForward(i) && i.version >= t.Cursor:
 		return meta.VersionMismatch
 	}
 	return meta.OK
@@ -43,7 +43,7 @@ func mayReplace(i *inode, asDirectory bool) meta.Code {
 	return meta.OK
 }
 
-// failsIfClosed is given the inode that would lose its name, or nil.
+// failsIfClosed is given the inode that would lose its name or be written, or nil.
 func (t *task) failsIfClosed(i *inode) bool {
 	return t.has(meta.IfClosed) && i != nil && t.hasWriter(i)
 }
@@ -119,15 +119,17 @@ func (rename) declare(f footprint) {
 	target := f.onPlace(f.ToAt, f.ToPath)
 	f.expect(source.entry, target)
 	f.onLargeXattrs(target.entry)
-	// Only Override moves an inode that raises directories.
-	if f.has(meta.Override) && f.isOperator() {
-		f.slowTo(byItself)
+	// Only Override moves a lock, and only these flags make one. Either changes the directories above.
+	if f.overridesGovernance() {
 		f.onWay(source.way)
+	}
+	if f.overridesGovernance() || f.has(meta.AndRetain|meta.AndHold) {
+		f.slowTo(byItself)
 		f.onWay(target.way)
 	}
 }
 
-func (rename) run(t *task) meta.Code {
+func (op rename) run(t *task) meta.Code {
 	source, code := t.locate(t.At, t.Path)
 	if code != meta.OK {
 		return code
@@ -144,8 +146,11 @@ func (rename) run(t *task) meta.Code {
 		return meta.Exists
 	case target.entry == nil && t.has(meta.Exchange):
 		return meta.NotFound
-	case target.entry != nil && target.entry.number == source.entry.number:
-		return meta.OK
+	}
+	isSame := target.entry != nil && target.entry.number == source.entry.number
+	code = op.checkFinishing(t, source.entry, isSame)
+	if code != meta.OK || isSame {
+		return code
 	}
 	m := move{task: t, source: source, target: target}
 	if t.has(meta.Exchange) {
@@ -153,13 +158,28 @@ func (rename) run(t *task) meta.Code {
 	} else {
 		m.replaced = target.entry
 	}
-	for _, stage := range [...]func(move) meta.Code{move.checkWays, move.checkEntries, move.checkCrossing, move.checkWriters, move.approveBill} {
+	for _, stage := range [...]func(move) meta.Code{move.checkWays, move.checkEntries, move.checkCrossing, move.checkWriters, move.checkRetaining, move.approveBill} {
 		code = stage(m)
 		if code != meta.OK {
 			return code
 		}
 	}
 	m.carryOut()
+	return meta.OK
+}
+
+// checkFinishing meets the first refusals of a rename that also calls its file whole, or locks it.
+func (rename) checkFinishing(t *task, i *inode, isOwnTarget bool) meta.Code {
+	switch {
+	case !t.has(meta.Whole | meta.AndRetain | meta.AndHold):
+		return meta.OK
+	case isOwnTarget || i.isDirectory() || i.nlink() > 1:
+		return meta.Invalid
+	case t.has(meta.Whole|meta.AndRetain) && !t.owns(&i.ownership) || t.has(meta.AndHold) && !t.isOperator():
+		return meta.NotPermitted
+	case t.has(meta.Whole) && i.isRegular() && (t.Size != i.size || t.Digest != i.fullDigest()):
+		return meta.VersionMismatch
+	}
 	return meta.OK
 }
 
@@ -244,14 +264,23 @@ func (m move) checkWriters() meta.Code {
 	return meta.OK
 }
 
+func (m move) checkRetaining() meta.Code {
+	if m.has(meta.AndRetain) {
+		return m.mayRetain(m.source.entry)
+	}
+	return meta.OK
+}
+
 func (m move) approveBill() meta.Code {
 	announce := func(i *inode, to place) {
 		departure := event{kind: meta.EventMovedFrom, inode: i.number, way: i.way, name: i.name, carriesTree: i.isDirectory()}
 		m.bill.events = append(m.bill.events, departure)
 		m.bill.announce(meta.EventMovedTo, i.number, to.way, to.name)
-		if m.isSince6() {
-			m.billArrival(i, to.way)
+		carried := i.retention
+		if m.has(meta.AndRetain) {
+			carried = m.wantedRetention()
 		}
+		m.billCarried(i, carried, to.way)
 	}
 	if m.replaced != nil {
 		m.billRemoval(m.replaced)
@@ -280,12 +309,15 @@ func (m move) carryOut() {
 	}
 	if m.swapped != nil {
 		m.detach(m.swapped)
-		m.stamp(m.swapped)
-		m.attach(m.swapped, m.source.way, m.source.name)
+	}
+	m.land(moved, m.target)
+	if m.swapped != nil {
+		m.land(m.swapped, m.source)
 		atSource = atSource.plus(tallyOf(m.swapped))
 	}
-	m.stamp(moved)
-	m.attach(moved, m.target.way, m.target.name)
+	if m.has(meta.Whole | meta.AndRetain | meta.AndHold) {
+		m.finishAndLock(moved)
+	}
 	if m.crosses() {
 		m.recount(m.directoryAt(m.source.way), atSource)
 		m.recordMove(moved)
@@ -294,4 +326,28 @@ func (m move) carryOut() {
 		atTarget = atTarget.plus(atSource)
 	}
 	m.recount(m.directoryAt(m.target.way), atTarget)
+}
+
+// land gives an inode that has been detached its new place.
+func (m move) land(i *inode, at place) {
+	if i.isDirectory() && m.crosses() && m.isSince8() {
+		i.opened = m.now
+	}
+	m.stamp(i)
+	m.attach(i, at.way, at.name)
+	m.arrive(i)
+}
+
+// finishAndLock is given the file at its new place.
+func (m move) finishAndLock(file *inode) {
+	if m.has(meta.Whole) && file.isMember {
+		file.state = closed
+	}
+	if m.has(meta.AndRetain) {
+		m.applyRetention(file)
+	}
+	if m.has(meta.AndHold) {
+		m.addHold(file)
+	}
+	m.save(file)
 }

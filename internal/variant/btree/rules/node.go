@@ -28,6 +28,7 @@ const (
 	partLastPinned
 	partOverwritten
 	partFilled
+	partOpened
 
 	// plainParts lead to no other record, and protect nothing.
 	plainParts = partDigest | partLocator | partSmallXattrs | partPrefix | partOverwritten
@@ -70,6 +71,8 @@ type node struct {
 	overwritten uint64
 	// filled is the write that last gave an empty member contents under a hold (§11).
 	filled uint64
+	// opened is when a directory may last have let more users in (§8).
+	opened int64
 }
 
 // An anchor is the part that protects paths outside vaults (§11).
@@ -204,6 +207,12 @@ func (n *node) charge() uint64 {
 
 func (n *node) hasContents() bool { return len(n.digest) > 0 || len(n.locator) > 0 }
 
+// fullDigest is all zeros if the node has none.
+func (n *node) fullDigest() (digest meta.Digest) {
+	copy(digest[:], n.digest)
+	return digest
+}
+
 func (n *node) setContent(r *meta.Request) {
 	n.size = r.Size
 	n.locator = []byte(r.Value)
@@ -286,6 +295,8 @@ func (n *node) decodePart(part uint64, d *decoder) {
 		n.overwritten = d.uint()
 	case partFilled:
 		n.filled = d.uint()
+	case partOpened:
+		n.opened = d.int()
 	default:
 		panic(inconsistent("inode %d has the unknown part %#x", n.number, part))
 	}
@@ -318,7 +329,8 @@ func (n *node) parts() uint64 {
 		bit(partAnchor, n.anchor != anchor{}) |
 		bit(partLastPinned, n.lastPinned != n.firstPinned) |
 		bit(partOverwritten, n.overwritten != 0) |
-		bit(partFilled, n.filled != 0)
+		bit(partFilled, n.filled != 0) |
+		bit(partOpened, n.opened != 0)
 }
 
 func (n *node) hasDefault() bool { return n.defaultMode != 0 || n.defaultPeriod != 0 }
@@ -383,6 +395,8 @@ func (e encoder) part(part uint64, n *node) encoder {
 		return e.uint(n.overwritten)
 	case partFilled:
 		return e.uint(n.filled)
+	case partOpened:
+		return e.int(n.opened)
 	}
 	return e.uint(n.account)
 }

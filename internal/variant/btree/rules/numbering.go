@@ -7,7 +7,6 @@ import (
 )
 
 // A numbering turns a feed's sequences into the cursors that readers see (§12).
-// Under rules 5 it is all zeros, so that a cursor is its sequence.
 type numbering struct {
 	slot           uint64
 	latest, former stretch
@@ -66,12 +65,10 @@ func (w *watch) sequenceAt(position uint64) (sequence uint64, isNamed bool) {
 // jump moves the cursor of a feed's next event beyond any that the rounds lost before a leap can have given out.
 func (t *task) jump(w *watch) {
 	lowest := w.slot*meta.SlotCursors + 4*t.globals.leap
-	if w.slot == 0 || w.cursorOf(w.next) >= lowest {
+	if w.cursorOf(w.next) >= lowest {
 		return
 	}
-	if t.isSince7() {
-		w.older = w.olderAfterJump()
-	}
+	w.older = w.olderAfterJump()
 	w.former = w.latest
 	w.latest = stretch{gap: w.next, shift: lowest - w.next}
 }
@@ -99,18 +96,3 @@ func (l *Ledger) countSlot(slot uint64, sign int32) {
 
 // freeSlot returns the lowest. There is one whenever any caller is not out of watches.
 func (l *Ledger) freeSlot() uint64 { return uint64(1 + slices.Index(l.slotUse[1:], 0)) }
-
-// giveSlots converts the feeds that rules 5 left (§3).
-func (t *task) giveSlots() {
-	var slot uint64
-	for _, key := range t.ledger.findWatches(func(w watch) bool { return w.slot == 0 }) {
-		w := t.feedsOf(key.directory)[key.class]
-		if t.isStale(w) {
-			t.endFeed(key.directory, key.class)
-			continue
-		}
-		slot++
-		w.numbering = numbering{slot: slot, latest: stretch{gap: w.next, shift: slot * meta.SlotCursors}}
-		t.ledger.setWatch(key.directory, key.class, w)
-	}
-}

@@ -113,11 +113,6 @@ func (f footprint) touch(w way, i *inode) {
 		f.slowTo(byItself)
 		return
 	}
-	// Sealing raises directories that belong to other lanes. That commutes with all that runs ahead in them.
-	// Any write to a file with a default waits, since a rename could otherwise bring it before one that seals.
-	if !f.isSince6() && (w.last().hasDefaultMode || i != nil && i.defaultMode != 0) {
-		f.slowTo(inTurn)
-	}
 	// A plan only guesses the pace, which is not worth the ledger's locks.
 	if f.stage == preparing {
 		f.stock.directory = w.last().number
@@ -188,10 +183,11 @@ func (f footprint) onWay(w way) {
 	}
 }
 
-// onSetAttr is onChange for a write that may seal its subject.
+// onSetAttr is onChange for a write that may reclassify its subject, and so fix the directories above it.
 func (f footprint) onSetAttr() {
 	i := f.onChange()
-	if i != nil && i.defaultMode != 0 && !f.isSince6() && f.sets(meta.SetContent|meta.SetSize) {
+	if i != nil && i.isMember && f.mayReclassify() {
+		f.slowTo(byItself)
 		f.onWay(i.way)
 	}
 }

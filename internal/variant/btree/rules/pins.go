@@ -64,13 +64,25 @@ func (t *task) unpinFirst(i *inode) {
 	}
 }
 
-// askForPins says in the reply that Pin must visit a file's parents, if it has other paths.
-func (t *task) askForPins(i *inode) {
-	if t.isSince6() && i.links > 1 {
-		t.replyPinFrom(1)
+// completePins pins the parents that a held file has left, unless its reach is too wide. The caller saves the file.
+func (t *task) completePins(file *inode, r reach) {
+	for range r.ways {
+		next := t.nextToPin(file)
+		if next == 0 {
+			return
+		}
+		t.pinLast(file, t.nearWayInto(next))
 	}
 }
 
+// unpinRest unpins all that an inode has pinned, which is at most one parent if the reach has no ways. The caller saves the inode.
+func (t *task) unpinRest(i *inode, r reach) {
+	for range max(len(r.ways), 1) {
+		t.unpinFirst(i)
+	}
+}
+
+// replyPinFrom says in the reply that Pin must visit a file's parents.
 func (t *task) replyPinFrom(parent uint64) {
 	t.reply = t.reply.byte(moreSection).byte(cursorSection).uint(parent)
 }
@@ -121,11 +133,13 @@ func (pin) begin(t *task) meta.Code {
 	if code != meta.OK {
 		return code
 	}
-	t.billArrival(i, i.way)
+	t.billCarried(i, i.retention, i.way)
 	t.raiseAnchors()
 	t.beginPins(i)
 	t.save(i)
-	t.askForPins(i)
+	if i.links > 1 {
+		t.replyPinFrom(1)
+	}
 	return meta.OK
 }
 

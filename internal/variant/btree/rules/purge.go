@@ -52,8 +52,8 @@ func (t *task) purgeSessions() {
 				l.setLease(held.leases.Lowest(), lease{})
 			case !held.handles.IsEmpty():
 				cost = t.purgeHandle(handleKey{number, held.handles.Lowest()})
-			case len(held.retries) > 0:
-				t.deleteRetry(number, held.retries[0].slot)
+			case held.retries.count > 0:
+				t.deleteRetry(number, held.retries.lowestSlot())
 			default:
 				l.setSession(number, session{})
 				isGone = true
@@ -79,16 +79,10 @@ func (t *task) purgeHandle(key handleKey) (cost int) {
 	if c.deposit != nil {
 		t.drawNumber()
 		t.stamp(c.deposit)
-		t.abandon(c.deposit)
+		c.deposit.abandon()
 		t.save(c.deposit)
 	}
 	return cost
-}
-
-func (t *task) deleteRetry(session uint64, slot uint16) {
-	report := &t.machine.report
-	t.ledger.deleteRetry(session, slot)
-	report.changes.Delete(report.retryKey(session, slot))
 }
 
 func (t *task) purgeRetries() {
@@ -118,19 +112,19 @@ func (t *task) purgeRetries() {
 // expireRetries returns how many retry records the session had.
 func (t *task) expireRetries(number uint64) int {
 	s := t.session(number)
-	count := len(s.holdings.retries)
-	floor := s.floor
-	for i := count - 1; i >= 0; i-- {
-		r := &s.holdings.retries[i]
+	count := s.holdings.retries.count
+	var expired []uint16
+	var highest uint64
+	for r := range s.holdings.retries.all {
 		if r.leaseTime+meta.RetryKeepMillis <= t.leaseTime {
-			floor = max(floor, r.id)
-			t.deleteRetry(number, r.slot)
+			highest = max(highest, r.id)
+			expired = append(expired, r.slot)
 		}
 	}
-	if floor != s.floor {
-		s.floor = floor
-		t.ledger.setSession(number, s)
+	for _, slot := range expired {
+		t.deleteRetry(number, slot)
 	}
+	t.raiseFloor(number, s, highest)
 	return count
 }
 
@@ -197,7 +191,7 @@ func (t *task) announceAt(directory uint64, ev event, body []byte) (steps int) {
 	ev.way = t.nearWayInto(directory)
 	t.drawNumber()
 	t.deliver(t.address([]event{ev}, func(e encoder, _ *event) encoder { return e.raw(body) }))
-	if ev.way[0].number != meta.Root && t.isSince7() {
+	if ev.way[0].number != meta.Root {
 		t.putDirectoryJob(ev.way[0].number)
 	}
 	return len(ev.way)
@@ -242,8 +236,11 @@ func (t *task) foreseePurge() {
 			next.advance()
 		}
 	}
+	// The rounds that are planned but not applied will put more records.
+	const unseenRecords = 128
+	allowed := trashAllowance(2*t.unswept() + unseenRecords)
 	// This comes last, since dropped records may end the guess.
-	t.eachLapsed(t.trashFront, func(_ []byte, r *trashed) { footprint{t}.onDrop(r) })
+	t.eachLapsed(t.trashFront, allowed, func(_ []byte, r *trashed) { footprint{t}.onDrop(r) })
 }
 
 // upcoming returns the handles and the jobs that a purge would come to first, from any goroutine.

@@ -48,7 +48,15 @@ func (t *task) headroom(q quota) int64 {
 	if c != nil {
 		own -= c.use[q]
 	}
+	if q == retryQuota {
+		own = max(own, t.spareRetryUnits())
+	}
 	return min(own, limits[q].users-t.ledger.total[q])
+}
+
+// spareRetryUnits is how many more may be used before any name is held to its shares.
+func (t *task) spareRetryUnits() int64 {
+	return int64(bit(meta.SpareRetries, t.isSince8())) - t.ledger.total[retryQuota]
 }
 
 func (t *task) isOutOf(q quota) bool { return t.headroom(q) <= 0 }
@@ -68,11 +76,14 @@ func (usage) run(t *task) meta.Code {
 	}
 	t.reply = t.reply.byte(usageSection).uint(number).account(t.account(number))
 	t.replyVault(w)
-	if i.isMember && i.state == abandoned && t.isSince7() {
+	if i.isMember && i.state == abandoned {
 		t.reply = t.reply.byte(moreSection)
 	}
-	if t.has(meta.WithDetails) && t.isSince6() {
+	if t.has(meta.WithDetails) {
 		t.replyGauges(number)
+	}
+	if t.has(meta.WithHistory) {
+		t.reply = t.reply.byte(historySection).int(i.opened).uint(i.overwritten).int(t.gauge(meta.GaugeSwitched, 0))
 	}
 	return meta.OK
 }

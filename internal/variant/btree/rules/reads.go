@@ -151,7 +151,7 @@ func (op list) run(t *task) meta.Code {
 			break
 		}
 		page.sections++
-		if !t.has(meta.WithXattrs) && t.listPlainFile(directory.number, c.name, c.value) {
+		if !t.has(meta.WithXattrs|meta.NoLocator) && t.listPlainFile(directory.number, c.name, c.value) {
 			c.advance()
 			continue
 		}

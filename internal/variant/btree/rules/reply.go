@@ -31,6 +31,8 @@ const (
 	trashSection
 	gaugesSection
 	cacheSection
+	historySection
+	arrivalsSection
 )
 
 // The extras of attributes.
@@ -157,6 +159,10 @@ func (t *task) maySeeContents(o *ownership) bool {
 	return t.Caller.Admin || t.owns(o) || t.may(o, mayRead) || t.may(o, maySearch)
 }
 
+func (t *task) omitsLocators() bool {
+	return t.has(meta.NoLocator) && (t.Op == meta.OpStat || t.Op == meta.OpList)
+}
+
 // shownContents returns an inode's digest and locator as the caller may see them (§6).
 func (t *task) shownContents(i *inode, isSubject bool) (digest, locator []byte) {
 	switch {
@@ -177,7 +183,10 @@ func (t *task) appendAttributes(e encoder, i *inode, listedName []byte) encoder 
 	}
 	effective := t.effectiveRetention(i)
 	digest, locator := t.shownContents(i, listedName == nil)
-	showsDefault := i.hasDefault() && !(i.isDraft && t.isSince6())
+	if t.omitsLocators() {
+		locator = nil
+	}
+	showsDefault := i.hasDefault() && !i.isDraft
 	xattrs := i.small.count + i.largeCount
 	extras := bit(extraDigest, len(digest) > 0) |
 		bit(extraLocator, len(locator) > 0) |

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"bytes"
+	"slices"
 
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/variant"
@@ -14,12 +15,21 @@ type report struct {
 	changes record.Batch
 	// continued has the retry records that the round has continued, as they were until then.
 	continued map[retrySlot]retry
+	// retryEdits has the round's puts and deletions of retry records, in order.
+	retryEdits []retryEdit
+	// fleeting has the slots whose records the round may have both made and freed.
+	fleeting map[retrySlot]bool
 	// key and value are empty, and only lend their memory.
 	key, value encoder
 }
 
+type retryEdit struct {
+	retrySlot
+	hadRecord bool
+}
+
 func newReport() report {
-	return report{continued: map[retrySlot]retry{}, key: make(encoder, 0, 512), value: make(encoder, 0, 8<<10)}
+	return report{continued: map[retrySlot]retry{}, fleeting: map[retrySlot]bool{}, key: make(encoder, 0, 512), value: make(encoder, 0, 8<<10)}
 }
 
 func (r *report) answer(reply []byte) {
@@ -46,20 +56,53 @@ func reportRow[V comparable](r *report, key encoder, row V, encode func(encoder,
 	}
 }
 
-// Retry records are reported as they change, since a new ID makes a new value. Only a continued one can end a round as it began it.
+// Retry records are reported as they change, since a new ID makes a new value. Only
+// a continued one, or one that is freed as soon as it is made, can end a round as it began it.
 func (r *report) retryKey(session uint64, slot uint16) encoder {
 	return r.key.stem(retryTable, session).be16(slot)
 }
 
-func (r *report) putRetry(session uint64, kept retry) {
+func (r *report) putRetry(session uint64, kept retry, replaces bool) {
+	r.retryEdits = append(r.retryEdits, retryEdit{retrySlot{session, kept.slot}, replaces})
 	r.changes.Put(r.retryKey(session, kept.slot), r.value.uint(kept.id).uint(kept.leaseTime).raw(kept.reply))
+}
+
+func (r *report) deleteRetry(session uint64, slot uint16) {
+	r.retryEdits = append(r.retryEdits, retryEdit{retrySlot{session, slot}, true})
+	r.changes.Delete(r.retryKey(session, slot))
+}
+
+// retractFleeting takes back the changes of each slot that had no record before the round, and has none after it.
+func (r *report) retractFleeting(l *Ledger) {
+	edits := r.retryEdits
+	r.retryEdits = edits[:0]
+	if len(r.fleeting) == 0 {
+		return
+	}
+	// Each slot's first edit has the last word.
+	for _, e := range slices.Backward(edits) {
+		_, isSuspect := r.fleeting[e.retrySlot]
+		if isSuspect {
+			r.fleeting[e.retrySlot] = !e.hadRecord && !l.retryIn(e.retrySlot).exists()
+		}
+	}
+	var kept record.Batch
+	for change := range r.changes.All() {
+		key := decoder{change.Key}
+		isRetracted := key.byte() == retryTable && r.fleeting[retrySlot{key.be64(), key.be16()}]
+		if !isRetracted {
+			kept.Add(change)
+		}
+	}
+	r.changes = append(r.changes[:0], kept...)
+	clear(r.fleeting)
 }
 
 // noteContinued is called before the record is replaced.
 func (r *report) noteContinued(l *Ledger, key retrySlot) {
 	_, isNoted := r.continued[key]
 	if !isNoted {
-		old, _ := l.retryIn(key)
+		old := l.retryIn(key)
 		old.reply = bytes.Clone(old.reply)
 		r.continued[key] = old
 	}
@@ -67,9 +110,9 @@ func (r *report) noteContinued(l *Ledger, key retrySlot) {
 
 func (r *report) continuedRetries(l *Ledger) {
 	for key, old := range r.continued {
-		latest, exists := l.retryIn(key)
-		if exists && (latest.id != old.id || latest.leaseTime != old.leaseTime || !bytes.Equal(latest.reply, old.reply)) {
-			r.putRetry(key.session, latest)
+		latest := l.retryIn(key)
+		if latest.exists() && (latest.id != old.id || latest.leaseTime != old.leaseTime || !bytes.Equal(latest.reply, old.reply)) {
+			r.putRetry(key.session, latest, true)
 		}
 	}
 	clear(r.continued)
@@ -78,6 +121,7 @@ func (r *report) continuedRetries(l *Ledger) {
 // tables reports every other row that the round has changed.
 func (r *report) tables(l *Ledger, oldGlobals globals) {
 	r.continuedRetries(l)
+	r.retractFleeting(l)
 	if l.globals != oldGlobals {
 		reportRow(r, r.key.byte(globalsTable), l.globals, encoder.globals)
 	}

@@ -11,6 +11,8 @@ import (
 
 func seconds(count uint64) int64 { return int64(count) * int64(time.Second) }
 
+func millis(count int64) int64 { return count * int64(time.Millisecond) }
+
 // vaultDepth returns the position of the vault on a way, or -1.
 func (w way) vaultDepth() int {
 	return slices.IndexFunc(w, func(s stop) bool { return s.ward != nil && s.ward.isVault })
@@ -56,14 +58,33 @@ func (t *task) isSettled(file *inode) bool {
 func (t *task) hasWriter(i *inode) bool { return t.opened(i.number).writers > 0 }
 
 func (t *task) effectiveRetention(i *inode) retention {
-	if i.isDraft && !t.isSince6() && t.hasWriter(i) {
-		return retention{}
-	}
 	if !i.isLooseFile() || !t.isSettled(i) {
 		return i.retention
 	}
+	first := i.firstEnd()
+	if first.until > t.now {
+		return first
+	}
+	return t.lastEnd(i)
+}
+
+// firstEnd returns the retention of a settled file that is not fixed, by wall time alone.
+func (i *inode) firstEnd() retention {
 	terms := i.terms()
-	return terms.from(i.ctime + int64(terms.settleMillis)*int64(time.Millisecond))
+	return terms.from(i.ctime + millis(int64(terms.settleMillis)))
+}
+
+// lastEnd is firstEnd, prolonged by as much as an outage may have used up before the file settled.
+func (t *task) lastEnd(file *inode) retention {
+	first := file.firstEnd()
+	terms := file.terms()
+	remainder := int64(file.since + terms.settleMillis + 1000*terms.periodSeconds - t.leaseTime)
+	last := t.now + millis(remainder)
+	isLater := first.mode != 0 && remainder > 0 && last-first.until >= millis(meta.EndSlackMillis)
+	if isLater && t.isSince8() && first.until > t.gauge(meta.GaugeSwitched, 0) {
+		return retention{first.mode, last}
+	}
+	return first
 }
 
 // dueRetention returns the retention that an inode has in its node once it is fixed, or now if it cannot be.
@@ -74,7 +95,7 @@ func (t *task) dueRetention(i *inode) retention {
 	case !t.isSettled(i):
 		return i.terms().from(t.now)
 	}
-	return t.effectiveRetention(i)
+	return t.lastEnd(i)
 }
 
 func (t *task) overridesGovernance() bool { return t.isOperator() && t.has(meta.Override) }
@@ -89,9 +110,6 @@ func (t *task) isInForce(r retention) bool {
 func (t *task) isLocked(i *inode) bool {
 	return i.holds.count > 0 || t.isInForce(t.effectiveRetention(i))
 }
-
-// isLockedInPlace is isLocked outside vaults, except that an open draft is no freer than any other file.
-func (t *task) isLockedInPlace(i *inode) bool { return i.holds.count > 0 || t.isInForce(i.retention) }
 
 func (i *inode) isUnderHold() bool {
 	return slices.ContainsFunc(i.way, func(s stop) bool { return s.ward != nil && s.ward.isHeld })
@@ -125,7 +143,7 @@ func (t *task) isProtectedFromMoving(i *inode) bool {
 	case i.isMember:
 		return t.isFrozen(i)
 	}
-	return t.isLockedInPlace(i) || i.pins > 0 || t.isAnchored(i)
+	return t.isLocked(i) || i.pins > 0 || t.isAnchored(i)
 }
 
 func (t *task) isProtectedFromRemoval(i *inode) bool {
@@ -137,7 +155,7 @@ func (t *task) isProtectedFromRemoval(i *inode) bool {
 	case i.isMember:
 		return t.isLocked(i) || t.isFrozen(i) && i.isUnderHold()
 	}
-	return t.isLockedInPlace(i)
+	return t.isLocked(i)
 }
 
 // fix fixes an inode if it is a member. The caller saves it.
@@ -151,13 +169,9 @@ func (t *task) fix(i *inode) {
 }
 
 // abandon keeps a file in a vault from settling, if it never got its contents. The caller saves it.
-func (t *task) abandon(file *inode) {
-	isEmpty := file.size == 0
-	if t.isSince6() {
-		isEmpty = !file.hasContents()
-	}
-	if file.isRegular() && file.state != closed && isEmpty {
-		file.state = abandoned
+func (n *node) abandon() {
+	if n.isRegular() && n.state != closed && !n.hasContents() {
+		n.state = abandoned
 	}
 }
 
@@ -169,27 +183,6 @@ func (t *task) finish(file *inode) {
 	}
 }
 
-// seal applies a default, as only rules 5 do (§19). It is given the file's way, which a new one does not have yet.
-func (t *task) seal(file *inode, w way, asDraft bool) {
-	if file.defaultMode != 0 && !t.isSince6() && (file.digest != nil || file.size != 0) {
-		t.startDefault(file, asDraft)
-		t.billAnchors(file, file.retention, w)
-	}
-}
-
-func (t *task) startDefault(file *inode, asDraft bool) {
-	if file.retention.until > t.now {
-		file.retention.mode = max(file.retention.mode, file.defaultMode)
-	} else {
-		file.retention.mode = file.defaultMode
-	}
-	file.retention.until = max(file.retention.until, t.now+seconds(file.defaultPeriod))
-	file.isDraft = asDraft
-	if !asDraft {
-		file.dropDefault()
-	}
-}
-
 func (n *node) dropDefault() {
 	n.defaultMode = 0
 	n.defaultPeriod = 0
@@ -198,10 +191,6 @@ func (n *node) dropDefault() {
 
 func (i *inode) entersDefault(to place) bool {
 	return to.directory().hasDefaultMode && to.directory().number != i.directory
-}
-
-func isWeakerDefault(mode meta.RetainMode, periodSeconds uint64, than *node) bool {
-	return mode < than.defaultMode || periodSeconds < than.defaultPeriod
 }
 
 // ofProtection is the declaration of the writes here, which may change the directories above their subject.
@@ -219,6 +208,9 @@ func (ofProtection) declare(f footprint) {
 		if i.lastPinned != i.firstPinned {
 			f.parentAfter(i, i.firstPinned)
 		}
+	}
+	if f.Op != meta.OpRetain || f.RetainMode != 0 {
+		f.onReach(i)
 	}
 }
 
@@ -276,16 +268,41 @@ func (op retain) run(t *task) meta.Code {
 		return code
 	case !t.owns(&i.ownership):
 		return meta.NotPermitted
-	case t.has(meta.Default) && t.isSince6():
+	case t.has(meta.Default):
 		return op.clearDefault(t, i)
-	case t.has(meta.Default) && !i.isDirectory():
-		return meta.NotDirectory
 	case i.isVault || i.isMember && i.isDirectory():
 		return meta.Invalid
-	case t.has(meta.Default):
-		return op.setDefault(t, i)
 	}
-	old := t.dueRetention(i)
+	var r reach
+	code = t.mayRetain(i)
+	if code == meta.OK && t.RetainMode != 0 {
+		r, code = t.reachToLock(i)
+	}
+	if code != meta.OK {
+		return code
+	}
+	t.billAnchors(i, t.wantedRetention(), i.way)
+	t.billAnchors(i, t.wantedRetention(), r.ways...)
+	code = t.protect(i, func() { t.applyRetention(i) })
+	if code == meta.OK && r.isTooWide {
+		t.replyPinFrom(1)
+	}
+	return code
+}
+
+func (t *task) wantedRetention() retention { return retention{t.RetainMode, t.Until} }
+
+// oldRetention is the one that a Retain may not weaken.
+func (t *task) oldRetention(i *inode) retention {
+	if i.isLooseFile() && !t.isSettled(i) {
+		return t.dueRetention(i)
+	}
+	return t.effectiveRetention(i)
+}
+
+// mayRetain returns why an inode cannot have the request's mode and term.
+func (t *task) mayRetain(i *inode) meta.Code {
+	old := t.oldRetention(i)
 	latest := t.now + seconds(t.ledger.globals.longestTermSeconds)
 	if i.isMember {
 		latest += seconds(i.terms().periodSeconds)
@@ -293,24 +310,27 @@ func (op retain) run(t *task) meta.Code {
 	switch {
 	case t.isInForce(old) && (t.RetainMode < old.mode || t.Until < old.until):
 		return meta.Retained
-	case t.isSince6() && t.RetainMode != 0 && t.Until <= t.now:
+	case t.RetainMode != 0 && t.Until <= t.now:
 		return meta.Invalid
 	case !t.isOperator() && t.Until > latest:
 		return meta.NotPermitted
 	}
-	wanted := retention{t.RetainMode, t.Until}
-	t.billAnchors(i, wanted, i.way)
-	code = t.protect(i, func() {
-		t.fix(i)
-		i.retention = wanted
-		if i.isDraft {
-			i.dropDefault()
-		}
-	})
-	if code == meta.OK && wanted.mode != 0 {
-		t.askForPins(i)
+	return meta.OK
+}
+
+// applyRetention gives an inode the request's retention. The caller anchors its ways, and saves it.
+func (t *task) applyRetention(i *inode) {
+	wasInForce := t.isInForce(t.oldRetention(i))
+	t.fix(i)
+	wanted := t.wantedRetention()
+	if wasInForce {
+		// The caller may have seen only the first end.
+		wanted.until = max(wanted.until, i.retention.until)
 	}
-	return code
+	i.retention = wanted
+	if i.isDraft {
+		i.dropDefault()
+	}
 }
 
 func (retain) clearDefault(t *task, i *inode) meta.Code {
@@ -321,18 +341,6 @@ func (retain) clearDefault(t *task, i *inode) meta.Code {
 		return meta.NotPermitted
 	}
 	return t.protect(i, i.dropDefault)
-}
-
-// setDefault is for rules 5 (§19).
-func (retain) setDefault(t *task, directory *inode) meta.Code {
-	weakens := isWeakerDefault(t.RetainMode, t.Period, &directory.node)
-	if !t.isOperator() && (weakens || t.Period > t.ledger.globals.longestTermSeconds) {
-		return meta.NotPermitted
-	}
-	return t.protect(directory, func() {
-		directory.defaultMode = t.RetainMode
-		directory.defaultPeriod = t.Period
-	})
 }
 
 // holdSubject meets the refusals that Hold and Unhold share, and says whether the subject has the hold.
@@ -362,52 +370,68 @@ func (hold) run(t *task) meta.Code {
 	case i.holds.count >= meta.MaxHolds:
 		return meta.NoSpace
 	}
+	r, code := t.reachToLock(i)
+	if code != meta.OK {
+		return code
+	}
 	code = t.protect(i, func() {
-		t.fix(i)
-		i.holds = i.holds.with(t.Name, encoder(nil).string(t.Name), 1)
-		i.holdNumber = t.number
-		t.beginPins(i)
+		t.addHold(i)
+		t.completePins(i, r)
 	})
-	if code == meta.OK {
-		t.askForPins(i)
+	if code == meta.OK && r.isTooWide {
+		t.replyPinFrom(1)
 	}
 	return code
 }
 
+// addHold gives an inode the request's hold, and protects the path by which it came. The caller saves it.
+func (t *task) addHold(i *inode) {
+	t.fix(i)
+	i.holds = i.holds.with(t.Name, encoder(nil).string(t.Name), 1)
+	i.holdNumber = t.number
+	t.beginPins(i)
+}
+
 type unhold struct{ ofProtection }
 
-func (unhold) run(t *task) meta.Code {
+func (op unhold) run(t *task) meta.Code {
 	i, isHeld, code := t.holdSubject()
 	switch {
 	case code != meta.OK:
 		return code
-	case !isHeld && t.Cursor != 0 && t.isSince7():
+	case !isHeld && t.Cursor != 0:
 		t.replyAttr(i)
 		return meta.OK
 	case !isHeld:
 		return meta.NotFound
-	case t.isSince6() && t.Cursor != 0 && t.Cursor != i.holdNumber+1:
+	case t.Cursor != 0 && t.Cursor != i.holdNumber+1:
 		return meta.VersionMismatch
-	case i.holds.count == 1 && i.firstPinned != i.lastPinned:
-		t.bill.disturbed.addCovering(i)
-		code = t.awaitCaches()
-		if code != meta.OK {
-			return code
-		}
-		// The last hold outlasts its pins, so that the parents cannot change meanwhile.
-		t.unpinFirst(i)
-		t.save(i)
-		t.replyAttr(i)
-		t.reply = t.reply.byte(moreSection)
-		if t.isSince6() {
-			t.reply = t.reply.byte(cursorSection).uint(i.holdNumber + 1)
-		}
-		return meta.OK
+	}
+	r, code := t.reachOf(i)
+	switch {
+	case code != meta.OK:
+		return code
+	case r.isTooWide && i.holds.count == 1 && i.firstPinned != i.lastPinned:
+		return op.takeStep(t, i)
 	}
 	return t.protect(i, func() {
 		i.holds = i.holds.with(t.Name, nil, 1)
 		if i.holds.count == 0 {
-			t.unpinFirst(i)
+			t.unpinRest(i, r)
 		}
 	})
+}
+
+// takeStep unpins one parent. The last hold outlasts its pins, so that the parents cannot change meanwhile.
+func (unhold) takeStep(t *task, i *inode) meta.Code {
+	t.bill.disturbed.addCovering(i)
+	code := t.awaitCaches()
+	if code != meta.OK {
+		return code
+	}
+	t.unpinFirst(i)
+	t.save(i)
+	t.replyAttr(i)
+	t.reply = t.reply.byte(moreSection).byte(cursorSection).uint(i.holdNumber + 1)
+	return meta.OK
 }

@@ -47,9 +47,7 @@ func (n *node) roomTaken() int64 {
 
 // useRoom counts so much more room as a user's.
 func (t *task) useRoom(uid uint32, amount int64) {
-	if t.isSince6() {
-		t.raiseGauge(meta.GaugeUsed, uint64(uid), amount)
-	}
+	t.raiseGauge(meta.GaugeUsed, uint64(uid), amount)
 }
 
 func (b *bill) needRoom(payer uint32) {

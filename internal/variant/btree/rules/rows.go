@@ -91,6 +91,8 @@ func (l *Ledger) absorb(change record.Change) {
 		l.setSession(key.be64(), row(change, l.decodeSession))
 	case sharesTable:
 		l.shares.set(string(key.rest), row(change, decodeNumber), !change.Deleted)
+	case arrivalTable:
+		l.arrivalRecords.absorb(key.be64(), change)
 	case watchTable:
 		l.setWatch(key.be64(), int(key.byte())%classes, row(change, decodeWatch))
 	case endedFeedTable:
@@ -204,6 +206,7 @@ func decodeWatch(d decoder) watch {
 	for range d.uint() {
 		w.user.Groups = append(w.user.Groups, d.id())
 	}
+	// A store that was left under rules 5 has no slots, and must open so that it can be resynced.
 	if len(d.rest) > 0 {
 		w.numbering = numbering{slot: d.uint(), former: d.stretch(), latest: d.stretch()}
 		w.older = string(d.rest)
@@ -216,9 +219,6 @@ func (e encoder) watch(w watch) encoder {
 	e = e.id(w.user.UID).id(w.user.GID).uint(uint64(len(w.user.Groups)))
 	for _, group := range w.user.Groups {
 		e = e.id(group)
-	}
-	if w.slot == 0 {
-		return e
 	}
 	return e.uint(w.slot).stretch(w.former).stretch(w.latest).rest(w.older)
 }

@@ -14,7 +14,7 @@ const maxReplyUnits = 32
 // A schedule runs a round's writes by the directories that they touch. It cuts the round into stretches
 // between the writes that must run by themselves. In a stretch each directory belongs to one lane, and the
 // lanes run their writes side by side. Then every write takes its turn, in order: those that ran ahead only
-// pay their bill and leave their reply, and the others run. From the first of those that touches a directory,
+// free retry records, pay their bill and leave their reply, and the others run. From the first of those that touches a directory,
 // all later writes there wait for their turn too. So two writes change places only if they commute.
 type schedule struct {
 	// clerk runs what happens in turn.
@@ -33,6 +33,8 @@ type schedule struct {
 	laneOf    map[uint64]*lane
 	nextLane  int
 	usedSlots map[retrySlot]bool
+	// unanswered has the highest Unanswered of each session so far. A later write with a lower ID may be stale by its turn.
+	unanswered map[uint64]uint64
 }
 
 type lane struct {
@@ -129,7 +131,7 @@ func (s *schedule) declareAll(first, end int) {
 			// It must be admitted even if every earlier write of the stretch adds a long retry record.
 			worst := int64(position-first) * maxReplyUnits
 			hasRoom := !isRetried(t.Call) || t.headroom(retryQuota) > worst
-			refusal, terms := t.admit()
+			refusal, terms := t.screen(t.session(t.Session))
 			if !hasRoom || refusal != nil || terms == continuing {
 				declared.pace = max(declared.pace, inTurn)
 			}
@@ -142,6 +144,7 @@ func (s *schedule) declareAll(first, end int) {
 func (s *schedule) assign(first, end int) (actualEnd int) {
 	s.laneOf = make(map[uint64]*lane, end-first)
 	s.usedSlots = make(map[retrySlot]bool, end-first)
+	s.unanswered = map[uint64]uint64{}
 	for position := first; position < end; position++ {
 		declared := s.tickets[position].declaration
 		if declared.pace == byItself {
@@ -150,7 +153,7 @@ func (s *schedule) assign(first, end int) (actualEnd int) {
 		write := &s.writes[position]
 		slot := retrySlot{write.Session, slotOf(write)}
 		var chosen *lane
-		if declared.pace == ahead && !s.usedSlots[slot] {
+		if declared.pace == ahead && !s.usedSlots[slot] && write.ID >= s.unanswered[write.Session] {
 			chosen = s.chooseLane(declared.directories)
 		}
 		if chosen != nil {
@@ -158,6 +161,9 @@ func (s *schedule) assign(first, end int) (actualEnd int) {
 		}
 		if isRetried(write) {
 			s.usedSlots[slot] = true
+		}
+		if write.Unanswered > s.unanswered[write.Session] {
+			s.unanswered[write.Session] = write.Unanswered
 		}
 		for _, directory := range declared.directories {
 			if directory != 0 {
@@ -233,16 +239,19 @@ func (s *schedule) takeTurn(position int) {
 		t.perform()
 		done.reply = t.reply
 		done.bill = t.bill
+	} else {
+		t.freeRetries()
 	}
 	t.pay(&done.bill)
 	if t.keepsAnswer(meta.Code(done.reply[0]), terms) {
 		kept := retry{slot: slotOf(t.Call), id: t.ID, leaseTime: t.leaseTime, reply: done.reply}
 		if terms == continuing {
 			t.machine.report.noteContinued(t.ledger, retrySlot{t.Session, kept.slot})
+			t.ledger.putRetry(t.Session, kept)
 		} else {
-			t.machine.report.putRetry(t.Session, kept)
+			replaces := t.ledger.putRetry(t.Session, kept)
+			t.machine.report.putRetry(t.Session, kept, replaces)
 		}
-		t.ledger.putRetry(t.Session, kept)
 	}
 	t.machine.report.answer(done.reply)
 }

@@ -407,6 +407,8 @@ func (s *search) follow(link *inode) meta.Code {
 	t.wandered = true
 	isPlanted := t.isPlanted(link)
 	switch {
+	case t.has(meta.NoSymlinks):
+		return meta.Loop
 	case t.isLight() && s.symlinks == meta.LightSymlinks:
 		return meta.NeedsHeavy
 	case s.symlinks == meta.HeavySymlinks:
@@ -429,7 +431,7 @@ func (s *search) follow(link *inode) meta.Code {
 func (t *task) isPlanted(link *inode) bool {
 	const public = sticky | mayWrite
 	directory := link.way.last()
-	return t.isSince7() && directory.mode&public == public && link.uid != t.Caller.UID && link.uid != directory.uid
+	return directory.mode&public == public && link.uid != t.Caller.UID && link.uid != directory.uid
 }
 
 // mayHaveLeftCell says that a symlink has led to the root a caller who alone knows which cell that stands for.
@@ -457,7 +459,7 @@ func (t *task) resolve(at uint64, path string) (*inode, meta.Code) {
 		return found, code
 	case s.orphan != nil:
 		return s.orphan, meta.OK
-	case t.isSince7() && s.mayHaveLeftCell():
+	case s.mayHaveLeftCell():
 		return nil, meta.Loop
 	}
 	return t.directoryAt(s.way), meta.OK

@@ -1,7 +1,6 @@
 package rules
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"strings"
@@ -9,7 +8,7 @@ import (
 	"ledgerline/meta"
 )
 
-// This file has sessions and handles (§9), and what a session does for every write (§6).
+// This file has sessions and handles (§9).
 
 func (t *task) deadlineFor(ttl uint64) uint64 { return t.leaseTime + ttl + meta.GraceMillis }
 
@@ -19,82 +18,6 @@ func (t *task) random(k uint32) [sha256.Size]byte {
 	binary.BigEndian.PutUint32(input[32:], t.position)
 	binary.BigEndian.PutUint32(input[36:], k)
 	return sha256.Sum256(input[:])
-}
-
-func isRetried(call *meta.Call) bool { return call.Session != 0 && call.Op.NeedsID() }
-
-func slotOf(call *meta.Call) uint16 { return uint16(call.ID % meta.RetrySlots) }
-
-// An admission says on what terms a write runs, which decides whether its answer is kept.
-type admission int
-
-const (
-	asUsual admission = iota
-	// A write is excused if it runs although its name has no retry units to spare.
-	excused
-	// A continuing one has the ID of a retry record, and takes the next step.
-	continuing
-)
-
-// admit returns the reply to a write that its session does not let run, or nil.
-func (t *task) admit() (reply []byte, terms admission) {
-	if t.Session == 0 || t.Op == meta.OpOpenSession {
-		return nil, asUsual
-	}
-	s := t.session(t.Session)
-	code := t.checkSession(s)
-	if code != meta.OK {
-		return code.Reply(), asUsual
-	}
-	if !isRetried(t.Call) {
-		return nil, asUsual
-	}
-	var last retry
-	position, found := s.holdings.findRetry(slotOf(t.Call))
-	if found {
-		last = s.holdings.retries[position]
-	}
-	switch {
-	case last.id == t.ID && t.continues(last.reply):
-		return nil, continuing
-	case last.id == t.ID:
-		return last.reply, asUsual
-	case last.id > t.ID || t.ID <= s.floor:
-		return meta.StaleRequest.Reply(), asUsual
-	case !t.lacksRetryUnits(s.client, found):
-		return nil, asUsual
-	case t.isSince7() && (t.Op == meta.OpRenew || t.onlyGivesUp()):
-		return nil, excused
-	}
-	return meta.Overloaded.Reply(), asUsual
-}
-
-// continues says that the write is the step of an Unhold for which a reply asks.
-func (t *task) continues(reply []byte) bool {
-	if t.Op != meta.OpUnhold || t.Cursor == 0 || !t.isSince7() {
-		return false
-	}
-	return bytes.HasSuffix(reply, encoder{}.byte(moreSection).byte(cursorSection).uint(t.Cursor))
-}
-
-func (t *task) lacksRetryUnits(c *client, reusesSlot bool) bool {
-	return !reusesSlot && t.isOutOf(retryQuota) || !t.isOperator() && c.use[retryQuota] >= 2*t.allowance(retryQuota)
-}
-
-// onlyGivesUp says that the write does no more than end a lease or a handle.
-func (t *task) onlyGivesUp() bool {
-	return t.Op == meta.OpRelease || t.Op == meta.OpClose && !t.has(meta.AndSet)
-}
-
-// keepsAnswer says that a write which has run leaves a retry record.
-func (t *task) keepsAnswer(code meta.Code, terms admission) bool {
-	switch terms {
-	case excused:
-		return code == meta.OK && t.onlyGivesUp()
-	case continuing:
-		return code == meta.OK
-	}
-	return isRetried(t.Call) && code != meta.NeedsHeavy && code != meta.PlaceNeeded && code != meta.Cached
 }
 
 // passesFence reports whether the write is not fenced, or still has its lease.
@@ -176,6 +99,8 @@ func (open) run(t *task) meta.Code {
 		return meta.IsDirectory
 	case writes && t.isProtectedFromChange(i):
 		return meta.Retained
+	case writes && i.isMember && t.isSince8() && t.failsIfClosed(i):
+		return meta.Conflict
 	case t.isOutOf(handleQuota):
 		return meta.NoSpace
 	case t.LeaseMode != 0:
@@ -188,7 +113,7 @@ func (open) run(t *task) meta.Code {
 }
 
 // open gives the session a handle, and a lease if it asks for one, and appends
-// them to the reply after the inode's attributes. Those count the handle, which may open a draft.
+// them to the reply after the inode's attributes.
 func (t *task) open(i *inode) {
 	key := handleKey{session: t.Session}
 	for k := uint32(0); key.number == 0 || t.handle(key).inode != 0; k++ {
@@ -199,7 +124,7 @@ func (t *task) open(i *inode) {
 	if h.access&meta.Write != 0 && i.isMember {
 		h.access |= inVault
 	}
-	if t.Op == meta.OpCreate && t.isSince7() {
+	if t.Op == meta.OpCreate {
 		h.access |= fromCreate
 	}
 	if !i.isDirectory() {
@@ -280,7 +205,7 @@ func (op closeHandle) run(t *task) meta.Code {
 		return code
 	}
 	t.close(c)
-	if c.deposit != nil && t.isSince7() {
+	if c.deposit != nil {
 		// It is read again, since AndSet has changed another copy.
 		t.finish(t.inodeOf(h))
 	}

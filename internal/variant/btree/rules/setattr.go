@@ -12,8 +12,9 @@ func (op setAttr) run(t *task) meta.Code {
 		return code
 	}
 	if t.Set == 0 {
-		if op.abandons(t, i) {
-			i.state = abandoned
+		state := op.statedState(t, i)
+		if state != i.state {
+			i.state = state
 			t.save(i)
 		}
 		t.replyAttr(i)
@@ -22,24 +23,54 @@ func (op setAttr) run(t *task) meta.Code {
 	return op.change(t, i, false)
 }
 
-// abandons says that a writer calls the contents of a file in a vault only a part.
-func (setAttr) abandons(t *task, i *inode) bool {
-	return t.Op == meta.OpSetAttr && t.has(meta.Abandon) && i.isRegular() && i.isMember && i.state == plain && t.cameByHandle(meta.Write)
+// statedState returns an inode's state once the writer has said whether the deposit is whole.
+func (setAttr) statedState(t *task, i *inode) memberState {
+	if !t.has(meta.Abandon|meta.Whole) || !i.isRegular() || !i.isLooseFile() {
+		return i.state
+	}
+	isWriter := t.cameByHandle(meta.Write)
+	isHeeded := t.isSince8() || t.Op == meta.OpSetAttr && isWriter && (t.Set == 0 || t.sets(meta.SetContent))
+	abandons := t.has(meta.Abandon) && isHeeded
+	switch {
+	case abandons && t.sets(meta.SetContent|meta.SetSize):
+		return abandoned
+	case isWriter && t.has(meta.Whole):
+		return closed
+	case isWriter && abandons && t.Set == 0 && (i.state == plain || t.has(meta.Resume)):
+		return abandoned
+	}
+	return i.state
+}
+
+// mayReclassify says that the write is an operator's change of who may read a file, which no lock stops.
+func (t *task) mayReclassify() bool {
+	return t.overridesGovernance() && !t.sets(^(meta.SetMode | meta.SetGID))
 }
 
 // change is the operation from its third refusal on. The inode may be about to be destroyed by the same write.
 func (op setAttr) change(t *task, i *inode, isDoomed bool) meta.Code {
+	isProtected := t.isProtectedFromChange(i)
+	reclassifies := isProtected && t.isSince8() && t.mayReclassify() && !i.isDirectory() && i.state != abandoned
+	switch {
+	case isProtected && !reclassifies:
+		return meta.Retained
+	case reclassifies && t.sets(meta.SetMode) && t.Mode&^i.mode&(setuid|setgid) != 0:
+		return meta.NotPermitted
+	}
 	code := op.check(t, i)
 	if code != meta.OK {
 		return code
 	}
 	before := *i
-	if isDoomed {
-		t.bill.destroy(&i.node)
-		op.assign(t, i)
+	if reclassifies {
+		op.reclassify(t, i)
 	} else {
-		t.bill.freedBytes = i.charge()
 		op.assign(t, i)
+	}
+	if isDoomed {
+		t.bill.destroy(&before.node)
+	} else {
+		t.bill.freedBytes = before.charge()
 		t.bill.addedBytes = i.charge()
 	}
 	overwrites := t.overwrites(&before.node, &i.node)
@@ -58,12 +89,21 @@ func (op setAttr) change(t *task, i *inode, isDoomed bool) meta.Code {
 		t.useRoom(i.uid, i.roomTaken())
 		t.reshape(i)
 	}
-	if t.isSince7() && t.sets(meta.SetContent) && op.abandons(t, i) {
-		i.state = abandoned
+	if i.isDirectory() && t.isSince8() && i.mayAdmitMoreThan(before.ownership) {
+		i.opened = t.now
 	}
+	if reclassifies {
+		// The stamp would otherwise unsettle it.
+		t.fix(i)
+	}
+	i.state = op.statedState(t, i)
 	t.restamp(i)
 	t.replyAttr(i)
 	return meta.OK
+}
+
+func (o *ownership) mayAdmitMoreThan(old ownership) bool {
+	return o.uid != old.uid || o.gid != old.gid || o.mode&^old.mode&0o077 != 0
 }
 
 func (t *task) sets(fields meta.Set) bool { return t.Set&fields != 0 }
@@ -73,8 +113,6 @@ func (setAttr) check(t *task, i *inode) meta.Code {
 	owns := t.owns(&i.ownership)
 	resizes := t.sets(meta.SetContent | meta.SetSize)
 	switch {
-	case t.isProtectedFromChange(i):
-		return meta.Retained
 	case resizes && i.isDirectory():
 		return meta.IsDirectory
 	case resizes && !i.isRegular():
@@ -93,26 +131,37 @@ func (setAttr) check(t *task, i *inode) meta.Code {
 		return meta.Invalid
 	case t.sets(meta.SetAtime) && !owns:
 		return meta.NotPermitted
-	case t.sets(meta.SetMtime) && !owns && !(t.isSince6() && t.sets(meta.SetContent)):
+	case t.sets(meta.SetMtime) && !owns && !t.sets(meta.SetContent):
 		return meta.NotPermitted
 	case t.sets(meta.SetAtimeNow|meta.SetMtimeNow) && !owns && !isWritable:
 		return meta.AccessDenied
-	case resizes && i.defaultMode != 0 && !i.isDraft && t.isSince6():
+	case resizes && i.defaultMode != 0 && !i.isDraft:
 		return meta.Retained
 	}
 	return meta.OK
 }
 
+func (setAttr) reclassify(t *task, i *inode) {
+	if t.sets(meta.SetMode) {
+		i.mode = t.Mode
+	}
+	if t.sets(meta.SetGID) && t.GID != i.gid {
+		i.gid = t.GID
+		i.mode &^= setuid | setgid
+	}
+}
+
 func (op setAttr) assign(t *task, i *inode) {
 	takesMtime := t.sets(meta.SetMtime) && (t.owns(&i.ownership) || i.mtime < t.Mtime && t.Mtime <= t.now)
-	if i.state == abandoned && (t.sets(meta.SetContent|meta.SetSize) || t.sets(meta.SetMode) && i.mode == 0) {
+	isStandIn := i.mode == 0 && (i.size == 0 && i.digest == nil || !t.isSince8())
+	if i.state == abandoned && (t.sets(meta.SetContent|meta.SetSize) || t.sets(meta.SetMode) && isStandIn) {
 		i.state = plain
 	}
 	if i.state == closed && t.sets(meta.SetContent|meta.SetSize) {
 		i.state = plain
 	}
 	fills := t.sets(meta.SetContent|meta.SetSize) && i.size == 0 && t.Size != 0
-	if fills && t.isSince7() && i.isMember && i.isUnderHold() {
+	if fills && i.isMember && i.isUnderHold() {
 		i.filled = t.number
 	}
 	if t.sets(meta.SetContent) {
@@ -123,10 +172,6 @@ func (op setAttr) assign(t *task, i *inode) {
 			i.digest = nil
 			i.locator = nil
 		}
-	}
-	if t.sets(meta.SetContent | meta.SetSize) {
-		// The writer who closes has finished, and no other may change what it stored.
-		t.seal(i, i.way, t.Op != meta.OpClose && t.cameByHandle(meta.Write))
 	}
 	if t.sets(meta.SetUID) {
 		i.uid = t.UID

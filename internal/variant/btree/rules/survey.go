@@ -328,7 +328,7 @@ func (t *task) settleFor(key, value []byte) {
 	case meta.OpGetXattr, meta.OpSetXattr, meta.OpSetAttr, meta.OpUnlink:
 		needsNoMore = isFile && parts&^plainParts == 0
 	case meta.OpCreate:
-		needsNoMore = key[0] == entryTable && value == nil && t.isSince6()
+		needsNoMore = key[0] == entryTable && value == nil
 	}
 	if !needsNoMore || t.Cached != 0 {
 		return

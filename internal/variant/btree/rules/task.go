@@ -14,17 +14,17 @@ type moment struct {
 	globals   globals
 	now       int64
 	leaseTime uint64
-	// hasJobs, moves and trashFront are set only at the end of a round.
+	// hasJobs, moves, arrivals and trashFront are set only at the end of a round.
 	hasJobs    bool
 	moves      moveHistory
+	arrivals   arrivalHistory
 	trashFront []byte
 	history
 }
 
-// These say that the differences of earlier versions (§19) no longer apply. What only one version can have put in a record needs no such test.
-
-func (m *moment) isSince6() bool { return m.rules >= meta.Rules6 }
-func (m *moment) isSince7() bool { return m.rules >= meta.Rules7 }
+// isSince8 says that the differences of version 7 (§19) no longer apply. What only
+// version 8 can have put in a record, or lets a request have, needs no such test.
+func (m *moment) isSince8() bool { return m.rules >= meta.Rules8 }
 
 type stage int
 

@@ -21,48 +21,34 @@ func (t *task) trashPosition() []byte { return t.trashKey(t.Cursor, t.HintAt, t.
 
 func (t *task) span() uint64 { return cmp.Or(uint64(t.gauge(meta.GaugeSpan, 0)), meta.SpanMillis) }
 
-// deadlineAfter returns the end of so many whole spans from now.
-func (t *task) deadlineAfter(spans uint64) uint64 {
+// longDeadline returns the end of a whole period of spans from now.
+func (t *task) longDeadline() uint64 {
 	span := t.span()
-	return (t.leaseTime/span + 1 + spans) * span
+	return (t.leaseTime/span + 1 + meta.PeriodSpans) * span
 }
 
 // discard puts the record of an inode that the write has not changed yet.
 func (t *task) discard(kind meta.TrashKind, i *inode) {
-	spans := uint64(meta.PeriodSpans)
-	if kind == meta.OverwrittenAgain {
-		spans = 1
-	}
 	uid, caller := t.Caller.UID, t.Caller.Name
 	if kind == meta.Destroyed && i.isOrphan() {
 		uid, caller = i.uid, ""
 	}
 	account := t.accountOfInode(i)
-	key := t.trashKey(t.deadlineAfter(spans), i.directory, i.name, i.version)
+	key := t.trashKey(t.longDeadline(), i.directory, i.name, i.version)
 	t.set(key, nil, t.claim(t.room().byte(byte(kind)).uint(account).id(uid).int(t.now).string(caller).raw(i.record)))
 	t.countTrash(kind, account, uid, &i.node, +1)
 }
 
 // discardContents is for an overwrite. The caller saves the inode.
 func (t *task) discardContents(before, after *inode) {
-	after.overwritten = t.deadlineAfter(meta.PeriodSpans)
-	if before.overwritten == after.overwritten && !t.isSince7() {
-		t.discard(meta.OverwrittenAgain, before)
-	} else {
-		t.discard(meta.Overwritten, before)
-	}
+	after.overwritten = t.longDeadline()
+	t.discard(meta.Overwritten, before)
 }
 
 // overwrites says that a change of the write's subject leaves a record.
 func (t *task) overwrites(before, after *node) bool {
 	isSame := after.size == before.size && bytes.Equal(after.digest, before.digest) && bytes.Equal(after.locator, before.locator)
-	switch {
-	case isSame:
-		return false
-	case t.isSince7():
-		return !t.isNewToCaller(before)
-	}
-	return t.isSince6() && before.hasContents()
+	return !isSame && !t.isNewToCaller(before)
 }
 
 // isNewToCaller says that the subject is a file which the caller has just made, and has yet to fill.
@@ -72,10 +58,6 @@ func (t *task) isNewToCaller(n *node) bool {
 
 // destroy has the effects of an inode's end, but for deleting its node.
 func (t *task) destroy(i *inode) {
-	if !t.isSince6() {
-		t.deleteLargeXattrs(i)
-		return
-	}
 	t.useRoom(i.uid, -i.roomTaken())
 	t.discard(meta.Destroyed, i)
 }
@@ -85,7 +67,7 @@ func (t *task) countTrash(kind meta.TrashKind, account uint64, uid uint32, n *no
 	taken := int64(meta.RoomUnit)
 	if kind == meta.Destroyed {
 		taken = n.roomTaken()
-	} else if n.kind == meta.TypeSymlink && t.isSince7() {
+	} else if n.kind == meta.TypeSymlink {
 		taken += int64(n.size)
 	}
 	t.useRoom(uid, sign*taken)
@@ -133,8 +115,9 @@ func (f footprint) onDrop(r *trashed) {
 	}
 }
 
-// eachLapsed visits the records that a purge would drop, given a key that none is below. It returns such a key for the rest.
-func (t *task) eachLapsed(front []byte, visit func(key []byte, r *trashed)) (rest []byte, spent int) {
+// eachLapsed visits the records that a purge would drop, given a key that none is below, and the work that it may spend.
+// It returns such a key for the rest.
+func (t *task) eachLapsed(front []byte, allowed int, visit func(key []byte, r *trashed)) (rest []byte, spent int) {
 	period := meta.PeriodSpans * t.span()
 	hasLapsed := func(key []byte) bool { return t.leaseTime >= period && deadlineOf(key) <= t.leaseTime-period }
 	if !hasLapsed(front) {
@@ -144,9 +127,9 @@ func (t *task) eachLapsed(front []byte, visit func(key []byte, r *trashed)) (res
 		// The desk has the trash in no order. What this round has put there has not lapsed.
 		t.machine.desk.latest()
 	}
-	for c := t.scan(front, meta.PurgeWork+1); !c.isDone(); c.advance() {
+	for c := t.scan(front, allowed+1); !c.isDone(); c.advance() {
 		key := t.claim(t.room().raw(c.key))
-		if spent >= meta.PurgeWork || !hasLapsed(key) {
+		if spent >= allowed || !hasLapsed(key) {
 			return key, spent
 		}
 		r := decodeTrashed(c.value)
@@ -156,15 +139,30 @@ func (t *task) eachLapsed(front []byte, visit func(key []byte, r *trashed)) (res
 	return t.key(trashTable, math.MaxUint64, ""), spent
 }
 
+// unswept counts the records that the trash has gained since the latest purge.
+func (t *task) unswept() int64 {
+	if !t.isSince8() {
+		return 0
+	}
+	return min(max(t.gauge(meta.GaugeRecords, 0)-t.gauge(meta.GaugeSwept, 0), 0), meta.PurgeFollows)
+}
+
+func trashAllowance(unswept int64) int {
+	return meta.PurgeWork + 2*int(min(unswept, meta.PurgeFollows))
+}
+
 func (t *task) purgeTrash() {
 	m := t.machine
-	rest, spent := t.eachLapsed(m.trashFront, func(key []byte, r *trashed) {
+	rest, spent := t.eachLapsed(m.trashFront, trashAllowance(t.unswept()), func(key []byte, r *trashed) {
 		t.drop(key, r)
 		t.raiseGauge(meta.GaugeLapsed, 0, 1)
 		t.ledger.payRises(&t.bill)
 	})
 	m.trashFront = rest
 	m.isLapsing = spent >= meta.PurgeWork
+	if t.isSince8() {
+		t.ledger.setGauge(gaugeKey{kind: meta.GaugeSwept}, t.gauge(meta.GaugeRecords, 0))
+	}
 }
 
 type dropTrash struct{}

@@ -119,10 +119,10 @@ func (l *Ledger) warmSets(t *touch) {
 
 // likelyRetry may return nil. Clients take the lowest free slot, so that is mostly the position of the record too.
 func (t *touch) likelyRetry() *retry {
-	if t.held == nil || t.retry == 0 || t.retry > len(t.held.retries) {
+	if t.held == nil || t.retry == 0 || t.retry > len(t.held.retries.cells) {
 		return nil
 	}
-	return &t.held.retries[t.retry-1]
+	return &t.held.retries.cells[t.retry-1]
 }
 
 func (t *touch) warmReply() {

@@ -105,8 +105,8 @@ func (ofXattr) declare(f footprint) {
 
 // isExempt lets an operator name the store of contents and the homes of volumes, and keep the tools' records, even if the root is locked.
 func (ofXattr) isExempt(t *task, i *inode) bool {
-	isSetting := t.Name == meta.StoreXattr || t.Name == meta.HomesXattr && t.isSince6()
-	isOfTools := strings.HasPrefix(t.Name, meta.OwnXattrPrefix) && t.isSince7()
+	isSetting := t.Name == meta.StoreXattr || t.Name == meta.HomesXattr
+	isOfTools := strings.HasPrefix(t.Name, meta.OwnXattrPrefix)
 	return i.number == meta.Root && (isSetting || isOfTools) && t.isOperator()
 }
 
@@ -158,7 +158,7 @@ func (op ofXattr) replace(t *task, i *inode, old xattr, adds bool) meta.Code {
 	}
 	i.small = i.small.with(t.Name, item, 2)
 	t.bill.addedBytes = i.charge()
-	t.bill.isOfSetting = t.isSince7() && op.isExempt(t, i)
+	t.bill.isOfSetting = op.isExempt(t, i)
 	code := t.approveChange(i)
 	if code != meta.OK {
 		return code
