@@ -24,6 +24,7 @@ const (
 	Sessions    = 's'
 	Trash       = 't'
 	Shares      = 'u'
+	Arrivals    = 'v'
 	Watches     = 'w'
 	LargeXattrs = 'x'
 	LargeValues = 'y'

@@ -106,8 +106,8 @@ type holder struct {
 	// tenant is nil while there is no session record.
 	tenant *tenant
 	use    Use
-	// slots lists its retry records, in ascending order.
-	slots []uint16
+	// retries has the ID of each of its retry records.
+	retries queue
 }
 
 // UseOf returns what a name uses of a table.
@@ -128,8 +128,11 @@ func (c *census) Intern(name string) string {
 	return t.name
 }
 
-// Slots returns those of a session's retry records, in order. The result is valid until one of them is made or deleted.
-func (c *census) Slots(session uint64) []uint16 { return c.holders.get(session).slots }
+// RetryIDs returns those of a session's retry records, in ascending order. The result is valid until one of the records changes.
+func (c *census) RetryIDs(session uint64) []uint64 { return c.holders.get(session).retries.all() }
+
+// WarmRetryIDs must come well after WarmUse, if it is not to wait.
+func (c *census) WarmRetryIDs(session uint64) { c.holders.get(session).retries.warmEnds() }
 
 // WarmUse makes it quicker, for a while, to give a session a record or to take one away.
 func (c *census) WarmUse(session uint64) { c.holders.warm(session) }
@@ -285,14 +288,12 @@ func (t *Tables) indexLease(id uint64, l Lease, change func(*Groups, Pair), sign
 }
 
 func (t *Tables) retryChanged(key RetryKey, before, after Retry) {
-	if before.Exists() != after.Exists() {
-		h := t.holders.at(key.Session)
-		at, _ := slices.BinarySearch(h.slots, uint16(key.Slot))
-		if after.Exists() {
-			h.slots = slices.Insert(h.slots, at, uint16(key.Slot))
-		} else {
-			h.slots = slices.Delete(h.slots, at, at+1)
-		}
+	h := t.holders.at(key.Session)
+	if before.Exists() {
+		h.retries.remove(before.ID)
+	}
+	if after.Exists() {
+		h.retries.add(after.ID)
 	}
 	t.chargeSession(key.Session, RetryQuota, after.units()-before.units())
 }

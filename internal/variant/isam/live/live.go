@@ -10,7 +10,7 @@ import (
 )
 
 // Letters lists the live tables.
-const Letters = "abghklmrsuwz"
+const Letters = "abghklmrsuvwz"
 
 // Tables has one writer at a time. Others may only call Table.At, Holders and Upcoming.
 //
@@ -24,6 +24,7 @@ type Tables struct {
 	Handles    Table[HandleKey, Handle]
 	Leases     Table[uint64, Lease]
 	Moves      Table[uint64, uint64]
+	Arrivals   Table[uint64, Arrival]
 	Retries    Table[RetryKey, Retry]
 	Shares     Table[string, uint64]
 	Watches    Table[WatchKey, Watch]
@@ -58,6 +59,7 @@ func New() *Tables {
 	define(t, &t.Handles, handleForm, t.handleChanged)
 	define(t, &t.Leases, leaseForm, t.leaseChanged)
 	define(t, &t.Moves, moveForm, nil)
+	define(t, &t.Arrivals, arrivalForm, nil)
 	define(t, &t.Retries, retryForm, t.retryChanged)
 	define(t, &t.Shares, sharesForm, nil)
 	define(t, &t.Watches, watchForm, t.watchChanged)

@@ -173,8 +173,27 @@ const MoveCount = 0
 
 var moveForm = numbered(field.Moves, (*field.Writer).Uint, (*field.Reader).Uint)
 
+// ArrivalCount is the slot whose row has only a Sequence, which is the last.
+const ArrivalCount = 0
+
+// Arrival says that an inode was given a place in a directory.
+type Arrival struct{ Sequence, Inode, Directory uint64 }
+
+var arrivalForm = numbered(field.Arrivals,
+	func(w *field.Writer, a Arrival) {
+		w.Uint(a.Sequence)
+		if a.Inode != 0 {
+			w.Uint(a.Inode)
+			w.Uint(a.Directory)
+		}
+	},
+	func(r *field.Reader) Arrival { return Arrival{r.Uint(), r.Uint(), r.Uint()} })
+
 // RetryKey names a retry record.
 type RetryKey struct{ Session, Slot uint64 }
+
+// RetryKeyOf returns where the answer to a session's request is kept.
+func RetryKeyOf(session, id uint64) RetryKey { return RetryKey{session, id % meta.RetrySlots} }
 
 // Retry is a kept answer.
 type Retry struct {
@@ -231,8 +250,7 @@ type Watch struct {
 	Name              string
 	UID, GID          uint32
 	// Groups is their count and each of them, as the record has it.
-	Groups string
-	// Slot is 0 under rules 5, whose record ends after the groups.
+	Groups          string
 	Slot            uint64
 	Former, Present Stretch
 	// Older is the stretches before Former, as the record has them.
@@ -276,9 +294,6 @@ var watchForm = form[WatchKey, Watch]{
 		w.Uint(uint64(watch.UID))
 		w.Uint(uint64(watch.GID))
 		w.Rest(watch.Groups)
-		if watch.Slot == 0 {
-			return
-		}
 		for _, n := range [...]uint64{watch.Slot, watch.Former.Gap, watch.Former.Shift, watch.Present.Gap, watch.Present.Shift} {
 			w.Uint(n)
 		}

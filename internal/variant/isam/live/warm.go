@@ -3,7 +3,6 @@ package live
 import (
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant/isam/field"
-	"ledgerline/internal/variant/isam/warm"
 )
 
 // WarmAtOnce is how many changes are warmed together: few enough that their lines stay in the processor's caches.
@@ -63,7 +62,7 @@ func (t *Tables) warmChanges(changes []record.Change) {
 		case field.Handles:
 			t.HandlesBySession.WarmPairs(sessions[i])
 		case field.Retries:
-			warm.Slice(t.Slots(sessions[i]))
+			t.WarmRetryIDs(sessions[i])
 		case field.Sessions:
 			t.Deadlines.WarmTimers(deadlines[i][0])
 			t.Deadlines.WarmTimers(deadlines[i][1])

@@ -129,12 +129,14 @@ func needsPin(r *request, f *found) bool {
 	return isHeld(r, f) && !f.isMember && hasPlace(r, f) && !pinsParents(r, f)
 }
 
-func draftPin(r *request) {
-	f := &r.subject
-	f.anchor.firstPinned = f.parent
-	f.anchor.lastPinned = f.parent
-	r.draft.pinWay = f.way
-	r.draft.pinChange = +1
+func draftPin(r *request)           { r.draftPinAt(&r.subject) }
+func draftPinAtNewPlace(r *request) { r.draftPinAt(&r.target) }
+
+// draftPinAt begins the subject's pins, at a place that it has or is about to take.
+func (r *request) draftPinAt(at *found) {
+	r.subject.anchor.firstPinned = at.parent
+	r.subject.anchor.lastPinned = at.parent
+	r.draft.pin(at.way, +1)
 }
 
 // nextToPin returns 0 if the subject pins none of its parents, or all.
@@ -154,16 +156,14 @@ func draftFurtherPin(r *request) {
 	next := r.nextToPin()
 	if next != 0 {
 		r.subject.anchor.lastPinned = next
-		r.draft.pinWay = r.nearWay(next)
-		r.draft.pinChange = +1
+		r.draft.pin(r.nearWay(next), +1)
 	}
 }
 
 // draftUnpin frees one parent, which need not be the one by which a shared file came.
 func draftUnpin(r *request) {
 	a := &r.subject.anchor
-	r.draft.pinWay = r.nearWay(a.firstPinned)
-	r.draft.pinChange = -1
+	r.draft.pin(r.nearWay(a.firstPinned), -1)
 	r.draft.leavesMore = a.pinsSeveral()
 	if r.draft.leavesMore {
 		a.firstPinned = r.parentAfter(a.firstPinned)
@@ -173,7 +173,21 @@ func draftUnpin(r *request) {
 	a.lastPinned = 0
 }
 
-func changePins(r *request) { r.pin(r.draft.pinWay, r.draft.pinChange) }
+// pinning is a change to the pins of each directory of a way.
+type pinning struct {
+	way    *directory
+	change int64
+}
+
+func (d *draft) pin(way *directory, change int64) {
+	d.pinnings = append(d.pinnings, pinning{way, change})
+}
+
+func changePins(r *request) {
+	for _, p := range r.draft.pinnings {
+		r.pin(p.way, p.change)
+	}
+}
 
 func fetchFurtherPin(r *request) { r.fetchDirectories(r.nearWay(r.nextToPin())) }
 

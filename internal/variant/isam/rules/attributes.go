@@ -27,9 +27,10 @@ var settings = []struct {
 			f.state = plain
 		}
 	}},
-	{meta.SetMode, func(_ *request, f *found) {
-		if f.mode == 0 {
-			f.resume()
+	{meta.SetMode, func(r *request, f *found) {
+		isPlaceholder := f.mode == 0 && (f.size == 0 && f.digest == nil || !underRules8(r, f))
+		if f.state == abandoned && isPlaceholder {
+			f.state = plain
 		}
 	}},
 
@@ -66,7 +67,11 @@ func (r *request) newMtime(f *found) int64 {
 
 func draftAttributes(r *request) {
 	f := &r.subject
-	size, digest, locator := f.size, f.digest, f.locator
+	if reclassifies(r, f) {
+		draftReclassifying(r)
+		return
+	}
+	size, digest, locator, owners := f.size, f.digest, f.locator, f.ownership
 	for _, setting := range settings {
 		if r.call.Set&setting.given != 0 {
 			setting.apply(r, f)
@@ -74,11 +79,35 @@ func draftAttributes(r *request) {
 	}
 	hadContents := len(digest) > 0 || len(locator) > 0
 	keepsContents := f.size == size && bytes.Equal(f.digest, digest) && bytes.Equal(f.locator, locator)
-	if !keepsContents && (hadContents && underRules6(r, f) || !isNewToCaller(r, f) && underRules7(r, f)) {
+	if !keepsContents && (hadContents || !isNewToCaller(r, f)) {
 		draftOverwrite(r)
 	}
-	if size == 0 && f.size != 0 && f.isMember && isUnderHold(r, f) && underRules7(r, f) {
+	if size == 0 && f.size != 0 && f.isMember && isUnderHold(r, f) {
 		f.filled = r.number
+	}
+	if f.isDirectory() && f.mayAdmitMoreThan(owners) && underRules8(r, f) {
+		f.opened = r.now
+	}
+}
+
+// reclassifies says that an operator changes only who may read a locked file.
+func reclassifies(r *request, f *found) bool {
+	asks := overrides(r, f) && r.call.Set&^(meta.SetMode|meta.SetGID) == 0 && underRules8(r, f)
+	return asks && !f.isDirectory() && !isAbandoned(r, f) && protectedFromChange(r, f)
+}
+
+func addsSetID(r *request, f *found) bool { return r.call.Mode&^f.mode&(setuid|setgid) != 0 }
+
+// draftReclassifying fixes a member, which the stamp would otherwise unsettle.
+func draftReclassifying(r *request) {
+	f := &r.subject
+	fixSubject(r)
+	if r.call.Set&meta.SetMode != 0 {
+		f.mode = r.call.Mode
+	}
+	if r.call.Set&meta.SetGID != 0 && r.call.GID != f.gid {
+		f.gid = r.call.GID
+		f.mode &^= setuid | setgid
 	}
 }
 

@@ -8,11 +8,9 @@ import (
 	"ledgerline/meta"
 )
 
-// Of the round. All but the first hold under later rules too.
+// Of the round.
 
-func underRules5(r *request, _ *found) bool { return r.rules < meta.Rules6 }
-func underRules6(r *request, _ *found) bool { return r.rules >= meta.Rules6 }
-func underRules7(r *request, _ *found) bool { return r.rules >= meta.Rules7 }
+func underRules8(r *request, _ *found) bool { return r.rules >= meta.Rules8 }
 
 // Of the request.
 
@@ -31,6 +29,7 @@ func wants(mode meta.LeaseMode) condition {
 }
 
 func wantsLease(r *request, _ *found) bool  { return r.call.LeaseMode != 0 }
+func closes(r *request, _ *found) bool      { return r.call.Op == meta.OpClose }
 func creates(r *request, _ *found) bool     { return r.call.Op == meta.OpCreate }
 func opensToo(r *request, f *found) bool    { return creates(r, f) && r.has(meta.AndOpen) }
 func givesCursor(r *request, _ *found) bool { return r.call.Cursor != 0 }
@@ -45,7 +44,7 @@ func givesUp(r *request, _ *found) bool {
 }
 
 func needsNoRetryUnit(r *request, f *found) bool {
-	return underRules7(r, f) && (r.call.Op == meta.OpRenew || givesUp(r, f))
+	return r.call.Op == meta.OpRenew || givesUp(r, f)
 }
 
 func makesDevice(r *request, _ *found) bool {
@@ -146,6 +145,12 @@ func resizesContents(r *request, f *found) bool {
 	return r.call.Set&meta.SetContent == 0 && f.digest != nil && r.call.Size != 0 && r.call.Size != f.size
 }
 
+func hasGivenContents(r *request, f *found) bool {
+	var digest meta.Digest
+	copy(digest[:], f.digest)
+	return f.size == r.call.Size && digest == r.call.Digest
+}
+
 func isForward(_ *request, f *found) bool {
 	return f.kind == meta.TypeSymlink && f.parent == meta.Root && meta.IsForwardTarget(string(f.target))
 }
@@ -218,7 +223,7 @@ func isStale(r *request, _ *found) bool {
 
 // continuesRetry says that an Unhold is the next step which the kept reply asks for.
 func continuesRetry(r *request, f *found) bool {
-	if r.call.Op != meta.OpUnhold || !givesCursor(r, f) || !isRepeated(r, f) || !underRules7(r, f) {
+	if r.call.Op != meta.OpUnhold || !givesCursor(r, f) || !isRepeated(r, f) {
 		return false
 	}
 	ending := field.Writer{moreTag, cursorTag}

@@ -36,20 +36,13 @@ func cursorNamesSequence(r *request, _ *found) bool {
 	return named
 }
 
-// These two are for feeds without a slot, whose cursors are their sequences.
-
-func cursorIsAtEnd(r *request, _ *found) bool { return r.call.Cursor >= r.watch.Next }
-func cursorIsAhead(r *request, _ *found) bool { return r.call.Cursor > r.watch.Next }
-
 // jumpLeap keeps a feed's next event from getting a cursor that a lost round may have given out.
 func (r *request) jumpLeap(watch *live.Watch) {
 	least := watch.Slot*meta.SlotCursors + mostEventsOfWrite*r.leap
-	if watch.Slot == 0 || cursorOf(watch, watch.Next) >= least {
+	if cursorOf(watch, watch.Next) >= least {
 		return
 	}
-	if underRules7(r, nil) {
-		watch.Older = olderAfterJump(watch)
-	}
+	watch.Older = olderAfterJump(watch)
 	watch.Former = watch.Present
 	watch.Present = live.Stretch{Gap: watch.Next, Shift: least - watch.Next}
 }
@@ -81,24 +74,4 @@ func (r *request) freeSlot() uint64 {
 		}
 	}
 	return uint64(slices.Index(taken, false))
-}
-
-// giveSlots converts the feeds that rules 5 left (§3). Either all feeds have a slot or none has, so the first tells.
-func (r *request) giveSlots() {
-	keys := r.live.Watched
-	if len(keys) == 0 || r.live.Watches.Get(keys[0]).Slot != 0 {
-		return
-	}
-	var slot uint64
-	for _, key := range keys {
-		watch := r.live.Watches.Get(key)
-		if r.isStale(&watch) {
-			r.endFeed(key)
-			continue
-		}
-		slot++
-		watch.Slot = slot
-		watch.Present = live.Stretch{Gap: watch.Next, Shift: slot * meta.SlotCursors}
-		r.live.Watches.Set(key, watch)
-	}
 }

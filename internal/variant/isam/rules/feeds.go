@@ -27,11 +27,6 @@ func feedIsCallers(r *request, _ *found) bool {
 	return r.watch.Exists() && r.watch.UID == r.call.Caller.UID
 }
 
-// isStale says that lost rounds may have given out a feed's next cursors (§19). A feed with a slot jumps over those.
-func (r *request) isStale(watch *live.Watch) bool { return watch.Slot == 0 && watch.Feed < r.leap }
-
-func feedIsStale(r *request, _ *found) bool { return r.isStale(&r.watch) }
-
 // feedIsForeign says that the feed sees what the caller's groups once were allowed to.
 func feedIsForeign(r *request, f *found) bool {
 	if bySuperuser(r, f) {
@@ -48,16 +43,16 @@ func inGroupsOf(user, other *meta.User) bool {
 
 // feedGoesOn says that a Watch has no need to begin one.
 func feedGoesOn(r *request, f *found) bool {
-	return feedIsCallers(r, f) && !feedIsStale(r, f) && !feedIsForeign(r, f)
+	return feedIsCallers(r, f) && !feedIsForeign(r, f)
 }
 
 func feedIsProvisional(r *request, f *found) bool {
-	return underRules7(r, f) && bySuperuser(r, f) && r.watch.GID == meta.NoGroup
+	return bySuperuser(r, f) && r.watch.GID == meta.NoGroup
 }
 
 // sparesFeed says that an Unwatch leaves the superuser's feed, which another has asked for.
 func sparesFeed(r *request, f *found) bool {
-	return underRules7(r, f) && bySuperuser(r, f) && r.call.Caller.GID == meta.NoGroup && !feedIsProvisional(r, f)
+	return bySuperuser(r, f) && r.call.Caller.GID == meta.NoGroup && !feedIsProvisional(r, f)
 }
 
 func feedHasAnotherName(r *request, _ *found) bool {
@@ -88,11 +83,9 @@ func beginFeed(r *request) {
 	}
 	first := mostEventsOfWrite * r.number
 	r.watch = live.Watch{Feed: r.number, First: first, Next: first, Name: keep(caller.Name), UID: caller.UID, GID: caller.GID, Groups: string(groups)}
-	if underRules6(r, nil) {
-		r.watch.Slot = slot
-		r.watch.Present = live.Stretch{Gap: first, Shift: slot * meta.SlotCursors}
-		r.watch.Former = r.watch.Present
-	}
+	r.watch.Slot = slot
+	r.watch.Present = live.Stretch{Gap: first, Shift: slot * meta.SlotCursors}
+	r.watch.Former = r.watch.Present
 	r.live.Watches.Set(r.watchKey(), r.watch)
 }
 
@@ -237,11 +230,19 @@ func (r *request) eventBody(kind meta.EventKind, about *found) []byte {
 	case meta.OpRetain, meta.OpMakeVault:
 		d.Detail = uint64(call.RetainMode)
 		d.Term = int64(call.Period)
+	case meta.OpRename:
+		if r.has(meta.AndRetain) {
+			d.Detail = uint64(call.RetainMode)
+			d.Term = call.Until
+		}
+		if r.has(meta.AndHold) {
+			d.Text = call.Name
+		}
 	}
 	if call.Op == meta.OpRetain && !r.has(meta.Default) {
 		d.Term = call.Until
 	}
-	mayCarryLinks := kind == meta.EventMovedFrom && about.isDirectory() && underRules6(r, about)
+	mayCarryLinks := kind == meta.EventMovedFrom && about.isDirectory()
 	if r.hasJobs && (mayCarryLinks || r.hasJob(about)) {
 		d.Flags |= meta.Missed
 	}
@@ -294,7 +295,7 @@ func (r *request) offer(e *event, watched uint64, chain []*directory) {
 		}
 		if e.served[class] > meta.MaxFeeds {
 			r.draft.deliveries = append(r.draft.deliveries, delivery{feed: key})
-		} else if !r.isStale(&watch) && sees(&watch, chain) {
+		} else if sees(&watch, chain) {
 			record := r.eventRecord(e, chain)
 			r.draft.deliveries = append(r.draft.deliveries, delivery{key, record})
 			r.draft.eventBytes += len(record)

@@ -227,7 +227,7 @@ func (s *search) stillHeld(orphan uint64) meta.Code {
 	if !s.isHeavy() && holders > meta.LightHolders {
 		return meta.NeedsHeavy
 	}
-	if holders > meta.HeavyHolders && underRules7(s.request, nil) {
+	if holders > meta.HeavyHolders {
 		return meta.OK
 	}
 	for session := range s.live.Holders(s.epoch, orphan) {
@@ -311,7 +311,7 @@ func (s *search) follow(at uint64, hint place, locating bool, planned *trail) me
 			*planned = trail{len(path) - len(rest), s.in}
 		}
 	}
-	if s.mayLeaveCell() && underRules7(s.request, nil) {
+	if s.mayLeaveCell() {
 		return meta.Loop
 	}
 	if !s.in.isOrphan {
@@ -407,6 +407,9 @@ func (s *search) anticipate(at place) meta.Code {
 }
 
 func (s *search) expand(symlink *found, rest string) (string, meta.Code) {
+	if s.has(meta.NoSymlinks) {
+		return "", meta.Loop
+	}
 	if !s.isHeavy() && s.symlinks == meta.LightSymlinks {
 		return "", meta.NeedsHeavy
 	}
@@ -414,7 +417,7 @@ func (s *search) expand(symlink *found, rest string) (string, meta.Code) {
 		return "", meta.Loop
 	}
 	s.symlinks++
-	if isPlanted(s.request, symlink) && underRules7(s.request, symlink) {
+	if isPlanted(s.request, symlink) {
 		if s.mayLeaveCell() {
 			return "", meta.Loop
 		}

@@ -96,6 +96,7 @@ type findings struct {
 	watch           live.Watch
 	xattr           xattr
 	trashed         trashed
+	reach           reach
 	// astray says that a plan has met a directory that does not exist, which an earlier write may yet supply.
 	astray bool
 }
@@ -195,9 +196,7 @@ func (r *request) takeEffect(op *operation) meta.Code {
 	return answer
 }
 
-func slotOf(call *meta.Call) live.RetryKey {
-	return live.RetryKey{Session: call.Session, Slot: call.ID % meta.RetrySlots}
-}
+func slotOf(call *meta.Call) live.RetryKey { return live.RetryKeyOf(call.Session, call.ID) }
 
 // write adds to interpret what is common to writes (§6).
 func (r *request) write() {
@@ -217,7 +216,7 @@ func (r *request) write() {
 			}
 			return
 		}
-		answer = r.verdict(ofTheSlot)
+		answer = r.claimSlot()
 	}
 	if answer == keptReply {
 		r.out.Rest(r.retry.Reply)
@@ -235,6 +234,39 @@ func (r *request) write() {
 	}
 	if isKept {
 		r.keepReply()
+	}
+}
+
+// claimSlot frees records between its two verdicts, so that a name which is out of retry units can help itself.
+func (r *request) claimSlot() meta.Code {
+	answer := r.verdict(ofTheSlot)
+	if answer != carryOn {
+		return answer
+	}
+	if r.call.Unanswered != 0 {
+		r.freeRetries()
+	}
+	if !retriesAreScarce(r, nil) {
+		return carryOn
+	}
+	return r.verdict(ofScarceRetries)
+}
+
+func (r *request) freeRetries() {
+	call := r.call
+	if call.Unanswered-1 > r.session.Floor {
+		r.session.Floor = call.Unanswered - 1
+		r.live.Sessions.Set(call.Session, r.session)
+	}
+	for range meta.FreeRetries {
+		ids := r.live.RetryIDs(call.Session)
+		if len(ids) == 0 || ids[0] >= call.Unanswered {
+			return
+		}
+		if ids[0] == r.retry.ID {
+			r.retry = live.Retry{}
+		}
+		r.live.Retries.Delete(live.RetryKeyOf(call.Session, ids[0]))
 	}
 }
 

@@ -55,6 +55,9 @@ func (r *request) copyPlainEntry(name, node []byte) bool {
 		return false
 	}
 
+	if r.omitsLocators() {
+		parts &^= locatorPart
+	}
 	p := &l.attributes
 	p.Reset()
 	p.Byte(kind)

@@ -10,12 +10,8 @@ import (
 func (r *request) stamp(f *found) {
 	f.version = r.number
 	f.ctime = r.now
-	if !f.isMember || f.isDirectory() {
-		return
-	}
-	f.since = r.leaseTime
-	if underRules5(r, f) {
-		f.resume()
+	if f.isMember && !f.isDirectory() {
+		f.since = r.leaseTime
 	}
 }
 
@@ -145,8 +141,7 @@ func draftInode(r *request) {
 	}
 }
 
-func inheritDefaults(r *request) { r.subject.defaults = r.subject.way.defaults }
-func draftDevice(r *request)     { r.subject.device = r.call.Device }
+func draftDevice(r *request) { r.subject.device = r.call.Device }
 
 func draftPrefix(r *request) {
 	if int(r.call.Prefix) < len(r.subject.name) {
@@ -246,13 +241,8 @@ func (r *request) remove(f *found) {
 	}
 }
 
-// destroy follows the deletion of a node. From rules 6 on, its large xattrs stay with its trash record.
-func (r *request) destroy(f *found) {
-	r.occupy(f.footprint(), -1)
-	if underRules5(r, f) {
-		r.deleteLargeXattrs(f)
-	}
-}
+// destroy follows the deletion of a node. Its large xattrs stay with its trash record.
+func (r *request) destroy(f *found) { r.occupy(f.footprint(), -1) }
 
 // orphan leaves f its place, which a Rename has yet to fill.
 func (r *request) orphan(f *found) {
@@ -275,9 +265,18 @@ func announceMoves(r *request) {
 	}
 }
 
+// draftOpening is for a Rename that crosses. The new way may let in users whom the old kept out.
+func draftOpening(r *request) {
+	if r.subject.isDirectory() {
+		r.subject.opened = r.now
+	}
+	if r.has(meta.Exchange) && r.target.isDirectory() {
+		r.target.opened = r.now
+	}
+}
+
 func move(r *request) {
 	r.leave(&r.subject)
-	r.stamp(&r.subject)
 	if r.has(meta.Exchange) {
 		r.leave(&r.target)
 		r.stamp(&r.target)
@@ -307,18 +306,5 @@ func fetchTargetsWay(r *request) { r.fetchDirectories(r.target.way) }
 func (r *request) fetchDirectories(way *directory) {
 	for d := way; d != nil; d = d.up {
 		r.fetchDirectory(d)
-	}
-}
-
-// fetchBelongings is for an inode that may lose its last place, or be destroyed.
-func fetchBelongings(r *request) {
-	f := &r.subject
-	if r.call.Op == meta.OpRename {
-		f = &r.target
-	}
-	if f.isVault {
-		fetchWay(r)
-	}
-	for range r.largeXattrsOf(f) {
 	}
 }

@@ -53,6 +53,8 @@ type node struct {
 	overwritten uint64
 	// filled is the write that gave contents to an empty member under a hold, so that only later holds freeze it (§11).
 	filled uint64
+	// opened is when a directory may last have let more users in (§8).
+	opened int64
 }
 
 // anchor is what protects the paths of locks outside vaults (§11).
@@ -111,6 +113,7 @@ const (
 	lastPinnedPart
 	overwrittenPart
 	filledPart
+	openedPart
 )
 
 func (n *node) isDirectory() bool { return n.kind == meta.TypeDirectory }
@@ -193,6 +196,8 @@ func (n *node) decodePart(part uint64, r *field.Reader) {
 		n.overwritten = r.Uint()
 	case filledPart:
 		n.filled = r.Uint()
+	case openedPart:
+		n.opened = r.Int()
 	}
 }
 
@@ -222,7 +227,8 @@ func (n *node) parts() uint64 {
 		bit(anchorPart, n.anchor != anchor{}) |
 		bit(lastPinnedPart, n.anchor.pinsSeveral()) |
 		bit(overwrittenPart, n.overwritten != 0) |
-		bit(filledPart, n.filled != 0)
+		bit(filledPart, n.filled != 0) |
+		bit(openedPart, n.opened != 0)
 }
 
 func (n *node) encode(w *field.Writer) {
@@ -291,6 +297,8 @@ func (n *node) encodePart(part uint64, w *field.Writer) {
 		w.Uint(n.overwritten)
 	case filledPart:
 		w.Uint(n.filled)
+	case openedPart:
+		w.Int(n.opened)
 	}
 }
 

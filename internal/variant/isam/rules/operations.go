@@ -16,10 +16,12 @@ func operationOf(call *meta.Call) *operation {
 		return &testLock
 	case call.Op == meta.OpClose && call.Flags&meta.AndSet != 0:
 		return &setAndClose
-	case call.Op == meta.OpSetAttr && call.Set == 0 && call.Flags&meta.Abandon != 0:
-		return &abandonPart
+	case call.Op == meta.OpSetAttr && call.Set == 0 && call.Flags&(meta.Abandon|meta.Whole) != 0:
+		return &declareDeposit
 	case call.Op == meta.OpPin && call.Cursor != 0:
 		return &pinFurther
+	case call.Op == meta.OpMoves && call.Flags&meta.Arrivals != 0:
+		return &listArrivals
 	}
 	return &operations[call.Op]
 }
@@ -35,6 +37,8 @@ var (
 	ofTheSlot = clauses{
 		{isRepeated, keptReply},
 		{isStale, meta.StaleRequest},
+	}
+	ofScarceRetries = clauses{
 		{all(slotIsFree, outOf(live.RetryQuota)), meta.Overloaded},
 		{all(not(byOperator), usesTwiceItsRetries), meta.Overloaded},
 	}
@@ -56,17 +60,17 @@ var (
 
 	stillWritten = clauses{{all(flag(meta.IfClosed), hasWriter), meta.Conflict}}
 
-	xattrEscapesLock = all(isRoot, byOperator, either(xattrNamesStore, either(all(xattrNamesHomes, underRules6), all(xattrIsOfTools, underRules7))))
-	writesSetting    = all(underRules7, writesXattr, xattrEscapesLock)
+	xattrEscapesLock = all(isRoot, byOperator, either(xattrNamesStore, either(xattrNamesHomes, xattrIsOfTools)))
+	writesSetting    = all(writesXattr, xattrEscapesLock)
 
-	intoDefault = clauses{{all(directoryHasDefault, underRules6), meta.Retained}}
+	intoDefault = clauses{{directoryHasDefault, meta.Retained}}
 
 	mayNotTake = clauses{
 		{directoryIsClosed, meta.AccessDenied},
 		{isStuck, meta.NotPermitted},
 		{all(isVolume, not(byOperator)), meta.NotPermitted},
 		{all(isForward, not(byOperator)), meta.NotPermitted},
-		{all(reachesCursor, isForward, underRules7), meta.VersionMismatch},
+		{all(reachesCursor, isForward), meta.VersionMismatch},
 	}
 	notGrantable = clauses{
 		{all(wants(meta.Shared), not(may(toRead))), meta.AccessDenied},
@@ -84,7 +88,8 @@ var (
 	})
 	notSettable = join(fenced, subject, guard, clauses{
 		{not(sets(^meta.Set(0))), meta.OK},
-		{protectedFromChange, meta.Retained},
+		{all(protectedFromChange, not(reclassifies)), meta.Retained},
+		{all(reclassifies, sets(meta.SetMode), addsSetID), meta.NotPermitted},
 	}, where(sets(meta.SetContent|meta.SetSize), clauses{
 		{is(meta.TypeDirectory), meta.IsDirectory},
 		{not(is(meta.TypeFile)), meta.Invalid},
@@ -96,10 +101,16 @@ var (
 		{all(sets(meta.SetMode), not(isOwned)), meta.NotPermitted},
 		{all(sets(meta.SetMode), is(meta.TypeSymlink)), meta.Invalid},
 		{all(sets(meta.SetAtime), not(isOwned)), meta.NotPermitted},
-		{all(sets(meta.SetMtime), not(isOwned), either(underRules5, not(sets(meta.SetContent)))), meta.NotPermitted},
+		{all(sets(meta.SetMtime), not(isOwned), not(sets(meta.SetContent))), meta.NotPermitted},
 		{all(sets(meta.SetAtimeNow|meta.SetMtimeNow), not(isOwned), not(isWritable)), meta.AccessDenied},
-		{all(hasDefault, underRules6, setsContents), meta.Retained},
+		{all(hasDefault, setsContents), meta.Retained},
 	})
+	notRetainable = clauses{
+		{all(not(flag(meta.Default)), weakensRetention), meta.Retained},
+		{all(givesRetainMode, untilHasPassed), meta.Invalid},
+		{all(not(flag(meta.Default)), not(byOperator), exceedsLongestTerm), meta.NotPermitted},
+	}
+	reachesFar      = clauses{{all(underRules8, not(flag(meta.Heavy)), reachIsAbove(meta.LightSteps)), meta.NeedsHeavy}}
 	xattrsAreClosed = join(fenced, subject, guard, clauses{
 		{all(protectedFromChange, not(xattrEscapesLock)), meta.Retained},
 		{all(is(meta.TypeSymlink), not(isOwned)), meta.NotPermitted},
@@ -112,30 +123,36 @@ var (
 // Steps that SetAttr shares with Close.
 var (
 	setsContents = sets(meta.SetContent | meta.SetSize)
-	draftSetting = changing(draftAttributes, only(all(underRules5, setsContents), seal))
-	saveSetting  = steps{trashOverwritten, saveSubject, followFootprint}
-	fetchSetting = steps{fetchAudience, only(all(underRules5, hasDefault, setsContents), fetchWay)}
+	draftSetting = changing(draftAttributes, only(isDeposit, only(savesPart, abandon), only(savesWhole, finish)))
+	saveSetting  = steps{trashOverwritten, saveSubject, fixWay, followFootprint}
+	fetchSetting = steps{fetchAudience, only(all(overrides, isMember), fetchWay)}
 )
 
-// What the flag Abandon depends on (§8).
+// How a writer says whether a deposit is whole (§8).
 var (
-	mayBeAbandoned = all(is(meta.TypeFile), isMember, isPlain, handleMay(meta.Write))
-	savesPart      = all(flag(meta.Abandon), sets(meta.SetContent), underRules7)
+	isDeposit  = all(isMember, is(meta.TypeFile), not(isFixed))
+	savesPart  = all(flag(meta.Abandon), setsContents, either(underRules8, all(sets(meta.SetContent), handleMay(meta.Write), not(closes))))
+	savesWhole = all(flag(meta.Whole), handleMay(meta.Write))
+	breaksOff  = all(flag(meta.Abandon), handleMay(meta.Write), either(isPlain, flag(meta.Resume)))
+	makesPart  = all(flag(meta.Abandon), isMember, not(is(meta.TypeDirectory)), underRules8)
 )
+
+// namesWholeFile has the flags by which a Rename also finishes or locks a file (§8).
+var namesWholeFile = flag(meta.Whole | meta.AndRetain | meta.AndHold)
 
 // askForPins ends the reply about a lock whose other paths Pin has yet to protect.
-var askForPins = only(all(underRules6, hasOtherLinks), moreSection, firstParentSection)
+var askForPins = steps{moreSection, firstParentSection}
 
 // making is the row of an operation that makes an inode.
 func making(further clauses, particulars ...step) operation {
 	return operation{
 		find:     steps{thePlace},
 		refuse:   join(notMakeable, further, intoDefault),
-		draft:    slices.Concat(steps{draftInode}, particulars, steps{draftNewEntry}),
+		draft:    slices.Concat(steps{draftInode}, particulars, steps{only(makesPart, abandon), draftNewEntry}),
 		disturbs: directories{ofThePlace},
 		effects:  steps{enterSubject, only(opensToo, openSubject, only(wantsLease, grantLease))},
 		reply:    steps{attrSection, only(opensToo, handleSection, only(wantsLease, leaseSection), only(isMember, vaultSection))},
-		ahead:    steps{fetchParents, only(all(directoryHasDefault, creates, underRules5), fetchWay)},
+		ahead:    steps{fetchParents},
 	}
 }
 
@@ -152,7 +169,7 @@ func removing(further clauses) operation {
 		draft:    steps{draftRemoval},
 		disturbs: directories{ofThePlace, coveringSubject},
 		effects:  steps{removeSubject},
-		ahead:    steps{fetchParents, fetchBelongings, fetchJobs},
+		ahead:    steps{fetchParents, only(isVault, fetchWay), fetchJobs},
 	}
 }
 
@@ -206,8 +223,8 @@ var operations = [meta.LastOp + 1]operation{
 	meta.OpCreate: making(where(opensToo, clauses{
 		{outOf(live.HandleQuota), meta.NoSpace},
 		{all(wantsLease, outOf(live.LeaseQuota)), meta.NoSpace},
-	}), draftContent, draftPrefix, only(underRules5, inheritDefaults, seal), only(all(isMember, underRules6, makesPlaceholder), abandon)),
-	meta.OpMkdir:   making(nil, only(underRules5, inheritDefaults)),
+	}), draftContent, draftPrefix, only(all(isMember, makesPlaceholder), abandon)),
+	meta.OpMkdir:   making(nil),
 	meta.OpMknod:   making(clauses{{all(makesDevice, not(bySuperuser)), meta.NotPermitted}}, only(makesDevice, draftDevice)),
 	meta.OpSymlink: making(nil, draftSymlink),
 	meta.OpLink: {
@@ -221,15 +238,14 @@ var operations = [meta.LastOp + 1]operation{
 			{accountsDiffer, meta.CrossVolume},
 			{hasMostLinks, meta.TooManyLinks},
 			{protectedFromChange, meta.Retained},
-			{all(underRules6, retentionLasts), meta.Retained},
+			{retentionLasts, meta.Retained},
 			{not(isOwned), meta.NotPermitted},
-			{all(underRules5, is(meta.TypeFile), entersDefault, hasWeakerDefault), meta.CrossVolume},
 		}, aboutTarget(intoDefault)),
-		draft:    steps{only(linkStartsDefault, startLinkedDefault), draftLink},
+		draft:    steps{draftLink},
 		disturbs: directories{ofTheTargetsPlace, coveringSubject},
-		effects:  steps{shareSubject, linkSubject},
+		effects:  steps{shareSubject, linkSubject, only(underRules8, recordArrivals)},
 		reply:    steps{attrSection},
-		ahead:    steps{fetchParents, fetchJobs, only(linkStartsDefault, fetchWay, fetchTargetsWay)},
+		ahead:    steps{fetchParents, fetchJobs},
 	},
 	meta.OpUnlink: removing(clauses{{is(meta.TypeDirectory), meta.IsDirectory}}),
 	meta.OpRmdir: removing(clauses{
@@ -242,6 +258,10 @@ var operations = [meta.LastOp + 1]operation{
 			{ofTarget(failsTargetGuard), meta.VersionMismatch},
 			{all(flag(meta.NoReplace), ofTarget(exists)), meta.Exists},
 			{all(flag(meta.Exchange), not(ofTarget(exists))), meta.NotFound},
+			{all(namesWholeFile, either(isTheTarget, either(is(meta.TypeDirectory), hasOtherLinks))), meta.Invalid},
+			{all(flag(meta.Whole|meta.AndRetain), not(isOwned)), meta.NotPermitted},
+			{all(flag(meta.AndHold), not(byOperator)), meta.NotPermitted},
+			{all(flag(meta.Whole), is(meta.TypeFile), not(hasGivenContents)), meta.VersionMismatch},
 			{isTheTarget, meta.OK},
 			{isAboveTarget, meta.Invalid},
 			{all(flag(meta.Exchange), targetIsAbove), meta.Invalid},
@@ -263,19 +283,31 @@ var operations = [meta.LastOp + 1]operation{
 			{all(placeIsInVault, aMover(is(meta.TypeDirectory))), meta.CrossVolume},
 			{entersDefault, meta.CrossVolume},
 			{all(flag(meta.Exchange), directoryHasDefault), meta.CrossVolume},
-		}), aboutTarget(stillWritten)),
-		draft:    steps{only(replaces, draftReplacement), announceMoves, only(underRules6, protectNewPaths)},
+		}), aboutTarget(stillWritten), where(flag(meta.AndRetain), notRetainable)),
+		draft: steps{
+			only(replaces, draftReplacement), announceMoves, only(all(crosses, underRules8), draftOpening),
+			// A member that has been stamped is not settled, so its due retention runs from now.
+			stampSubject,
+			only(namesWholeFile,
+				only(all(flag(meta.Whole), isMember), finish),
+				only(flag(meta.AndRetain), draftRetention, only(isDraft, clearDefault)),
+				only(flag(meta.AndHold), addHold, only(needsPin, draftPinAtNewPlace))),
+			protectNewPaths,
+		},
 		disturbs: directories{ofThePlace, ofTheTargetsPlace, coveringSubject, coveringTarget},
-		effects:  steps{only(replaces, removeTarget), move, only(all(crosses, underRules6), recordMoves)},
+		effects: steps{
+			only(replaces, removeTarget), move, fixTargetsWay, changePins,
+			only(crosses, recordMoves), only(underRules8, recordArrivals),
+		},
 		ahead: steps{
-			expectMove, fetchParents, fetchBelongings, fetchJobs,
+			expectMove, fetchParents, fetchJobs, only(flag(meta.AndRetain|meta.AndHold), fetchTargetsWay),
 			only(all(flag(meta.Override), aMover(either(needsAnchor, passesAnchorOn))), fetchWay, fetchTargetsWay),
 		},
 	},
 	meta.OpSetAttr: {
 		find:     steps{theSubject},
 		refuse:   notSettable,
-		draft:    slices.Concat(draftSetting, steps{only(all(savesPart, mayBeAbandoned), abandon)}),
+		draft:    draftSetting,
 		disturbs: directories{coveringSubject},
 		effects:  saveSetting,
 		reply:    steps{attrSection},
@@ -344,6 +376,7 @@ var operations = [meta.LastOp + 1]operation{
 		}), clauses{
 			{all(asksTo(meta.Write), is(meta.TypeDirectory)), meta.IsDirectory},
 			{all(asksTo(meta.Write), protectedFromChange), meta.Retained},
+			{all(flag(meta.IfClosed), asksTo(meta.Write), isMember, hasWriter, underRules8), meta.Conflict},
 			{outOf(live.HandleQuota), meta.NoSpace},
 		}, where(wantsLease, notGrantable)),
 		effects: steps{openSubject, only(wantsLease, grantLease)},
@@ -354,7 +387,6 @@ var operations = [meta.LastOp + 1]operation{
 		refuse:  clauses{{not(handleExists), meta.BadHandle}},
 		draft:   steps{noteCharge, recharge, draftClosing},
 		effects: steps{closeHandle, finishDeposit, only(leaseIsHeld, releaseLease)},
-		ahead:   steps{only(isOrphan, fetchBelongings)},
 	},
 
 	// Quotas (§10).
@@ -364,8 +396,9 @@ var operations = [meta.LastOp + 1]operation{
 		refuse: subject,
 		reply: steps{
 			lookInside, usageSection, only(placeIsInVault, vaultSection),
-			only(all(isAbandoned, underRules7), moreSection),
-			only(all(flag(meta.WithDetails), underRules6), gaugesSection),
+			only(isAbandoned, moreSection),
+			only(flag(meta.WithDetails), gaugesSection),
+			only(flag(meta.WithHistory), historySection),
 		},
 	},
 	meta.OpSetQuota: {
@@ -408,53 +441,57 @@ var operations = [meta.LastOp + 1]operation{
 		find: steps{theSubject},
 		refuse: join(fenced, subject, guard, clauses{
 			{not(isOwned), meta.NotPermitted},
-			{all(underRules5, flag(meta.Default), not(is(meta.TypeDirectory))), meta.NotDirectory},
-			{all(underRules6, flag(meta.Default), either(givesRetainMode, isMember)), meta.Invalid},
+			{all(flag(meta.Default), either(givesRetainMode, isMember)), meta.Invalid},
 			{all(is(meta.TypeDirectory), either(isVault, isMember)), meta.Invalid},
-			{all(not(flag(meta.Default)), weakensRetention), meta.Retained},
-			{all(underRules6, givesRetainMode, untilHasPassed), meta.Invalid},
-		}, where(not(byOperator), clauses{
-			{all(not(flag(meta.Default)), exceedsLongestTerm), meta.NotPermitted},
-			{all(underRules5, flag(meta.Default), either(defaultIsTooLong, weakensDefault)), meta.NotPermitted},
-			{all(underRules6, flag(meta.Default), hasDefaultMode), meta.NotPermitted},
-		})),
-		draft:    changing(only(isMember, fixSubject), draftRetention),
+		}, notRetainable, clauses{
+			{all(flag(meta.Default), not(byOperator), hasDefaultMode), meta.NotPermitted},
+		}, where(givesRetainMode, join(reachesFar, clauses{
+			{all(underRules8, isTooWide, not(all(flag(meta.Stepwise), byOperator))), meta.TooManyLinks},
+		}))),
+		draft: changing(
+			only(not(flag(meta.Default)), draftRetention, anchorWay, only(all(givesRetainMode, isWithinReach), anchorParents)),
+			only(either(flag(meta.Default), isDraft), clearDefault)),
 		disturbs: directories{coveringSubject},
-		effects:  steps{saveSubject, only(isMember, fixWay)},
-		reply:    steps{attrSection, only(givesRetainMode, askForPins)},
-		ahead:    steps{fetchAudience, fetchWay},
+		effects:  steps{saveSubject, fixWay},
+		reply:    steps{attrSection, only(all(givesRetainMode, isTooWide), askForPins...)},
+		ahead:    steps{fetchAudience, fetchWay, only(all(givesRetainMode, isWithinReach), fetchReach)},
 	},
 	meta.OpHold: {
 		find: steps{theSubject},
 		refuse: join(fenced, subject, guard, operator, clauses{
 			{hasHold, meta.Exists},
 			{hasMostHolds, meta.NoSpace},
+		}, reachesFar, clauses{
+			{all(underRules8, isTooWide, not(flag(meta.Stepwise))), meta.TooManyLinks},
 		}),
-		draft:    changing(only(isMember, fixSubject), addHold, only(needsPin, draftPin)),
+		draft:    changing(addHold, only(needsPin, draftPin), only(isWithinReach, draftRemainingPins)),
 		disturbs: directories{coveringSubject},
-		effects:  steps{saveSubject, only(isMember, fixWay), changePins},
-		reply:    steps{attrSection, askForPins},
-		ahead:    steps{fetchAudience, fetchWay},
+		effects:  steps{saveSubject, fixWay, changePins},
+		reply:    steps{attrSection, only(isTooWide, askForPins...)},
+		ahead:    steps{fetchAudience, fetchWay, only(isWithinReach, fetchReach)},
 	},
 	meta.OpUnhold: {
 		find: steps{theSubject},
 		refuse: join(fenced, subject, guard, operator, clauses{
-			{all(not(hasHold), givesCursor, underRules7), meta.OK},
+			{all(not(hasHold), givesCursor), meta.OK},
 			{not(hasHold), meta.NotFound},
-			{all(underRules6, cursorNamesOtherHold), meta.VersionMismatch},
-		}),
-		draft:    steps{only(all(hasOneHold, pinsParents), draftUnpin), only(not(leavesMore), changing(dropHold)...)},
+			{cursorNamesOtherHold, meta.VersionMismatch},
+		}, reachesFar),
+		draft: steps{
+			only(all(hasOneHold, pinsParents), only(isWithinReach, draftUnpinAll), only(not(isWithinReach), draftUnpin)),
+			only(not(leavesMore), changing(dropHold)...),
+		},
 		disturbs: directories{coveringSubject},
 		effects:  steps{saveSubject, changePins},
 		reply:    steps{attrSection, only(leavesMore, moreSection, holdCursorSection)},
-		ahead:    steps{fetchAudience, only(pinsParents, fetchUnpin)},
+		ahead:    steps{fetchAudience, only(pinsParents, fetchUnpin), only(isWithinReach, fetchReach)},
 	},
 	meta.OpPin: {
 		find:    steps{theSubject},
 		refuse:  join(operator, subject, guard),
 		draft:   steps{protectPath, only(needsPin, draftPin)},
 		effects: steps{saveSubject, changePins},
-		reply:   steps{askForPins},
+		reply:   steps{only(hasOtherLinks, askForPins...)},
 		ahead:   steps{fetchWay},
 	},
 
@@ -486,8 +523,7 @@ var operations = [meta.LastOp + 1]operation{
 			{not(isOwned), meta.NotPermitted},
 			{not(feedIsCallers), meta.Invalid},
 			{not(may(toRead | toSearch)), meta.AccessDenied},
-			{either(feedIsForeign, all(feedIsStale, cursorIsAtEnd)), meta.CursorExpired},
-			{all(underRules5, cursorIsAhead), meta.Invalid},
+			{feedIsForeign, meta.CursorExpired},
 			{not(cursorNamesSequence), meta.CursorExpired},
 		}),
 		reply: steps{eventSections},
@@ -516,7 +552,7 @@ var operations = [meta.LastOp + 1]operation{
 		effects: steps{dropTrashed},
 		ahead:   steps{fetchTrashedXattrs},
 	},
-	meta.OpSetGauge: {refuse: operator, effects: steps{setGauge}},
+	meta.OpSetGauge: {refuse: operator, effects: steps{setGivenGauge}},
 
 	// Cache leases (§21).
 
@@ -541,20 +577,20 @@ var (
 	acquireLock = operation{
 		find: steps{theSubject, theRivalLock},
 		refuse: join(subject, guard, clauses{
-			{not(either(handleAllowsLock, all(isRoot, underRules6, wantsSharedRange))), meta.AccessDenied},
+			{not(either(handleAllowsLock, all(isRoot, wantsSharedRange))), meta.AccessDenied},
 			{leaseExists, meta.Conflict},
 			{either(hasLocks(meta.MaxLocks), outOf(live.LeaseQuota)), meta.NoSpace},
 		}, where(all(not(handleMay(meta.Write)), not(isOwned)), clauses{
 			{hasLocks(meta.ReaderLocks), meta.NoSpace},
 			{all(not(byAdministrator), nameHasLocks(meta.NameLocks)), meta.NoSpace},
-			{all(underRules7, not(byAdministrator), hasLocks(meta.CrowdLocks), nameHasLocks(meta.FewLocks)), meta.NoSpace},
+			{all(not(byAdministrator), hasLocks(meta.CrowdLocks), nameHasLocks(meta.FewLocks)), meta.NoSpace},
 		})),
 		effects: steps{grantLock},
 		reply:   steps{leaseSection},
 	}
 	testLock = operation{
 		find:   steps{theSubject, theRivalLock},
-		refuse: join(subject, clauses{{not(either(handleMay(meta.Read|meta.Write), all(isRoot, underRules6))), meta.AccessDenied}}),
+		refuse: join(subject, clauses{{not(either(handleMay(meta.Read|meta.Write), isRoot)), meta.AccessDenied}}),
 		reply:  steps{only(leaseExists, holderSection, leaseSection, rangeSection)},
 	}
 	pinFurther = operation{
@@ -565,10 +601,11 @@ var (
 		reply:   steps{only(hasPlace, moreSection, nextParentSection)},
 		ahead:   steps{only(hasPlace, fetchWay, fetchFurtherPin)},
 	}
-	abandonPart = operation{
+	listArrivals   = operation{reply: steps{arrivalsSection}}
+	declareDeposit = operation{
 		find:    steps{theSubject},
 		refuse:  join(fenced, subject, guard),
-		effects: steps{only(mayBeAbandoned, abandon, saveSubject)},
+		effects: steps{only(isDeposit, only(savesWhole, finish, saveSubject), only(breaksOff, abandon, saveSubject))},
 		reply:   steps{attrSection},
 	}
 	setAndClose = operation{
@@ -578,6 +615,6 @@ var (
 		disturbs: directories{coveringSubject},
 		effects:  slices.Concat(saveSetting, steps{closeHandle, finishDeposit, only(leaseIsHeld, releaseLease)}),
 		reply:    steps{attrSection},
-		ahead:    slices.Concat(fetchSetting, steps{only(isOrphan, fetchBelongings)}),
+		ahead:    fetchSetting,
 	}
 )

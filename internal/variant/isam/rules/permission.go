@@ -51,6 +51,11 @@ func (o ownership) grants(user *meta.User, wanted right) bool {
 
 func (o ownership) ownedBy(user *meta.User) bool { return user.UID == o.uid || user.UID == superuser }
 
+func (o ownership) mayAdmitMoreThan(before ownership) bool {
+	const groupAndOthers = 0o077
+	return o.uid != before.uid || o.gid != before.gid || o.mode&^before.mode&groupAndOthers != 0
+}
+
 func inGroup(user *meta.User, gid uint32) bool {
 	return user.GID == gid || slices.Contains(user.Groups, gid)
 }

@@ -25,13 +25,13 @@ func purgeSessions(r *request) {
 		session := r.live.EndedSessions.Next(r.globals.SessionCursor)
 		r.globals.SessionCursor = session
 		for spent < meta.PurgeWork && r.live.Sessions.Get(session).Exists {
-			spent += r.purgeRecord(session)
+			spent += r.purgeRecords(session, meta.PurgeWork-spent)
 		}
 	}
 }
 
-// purgeRecord deletes the next of a session's records, and returns the cost.
-func (r *request) purgeRecord(session uint64) int {
+// purgeRecords deletes the next of a session's records, or as many retry records as the budget allows. It returns the cost.
+func (r *request) purgeRecords(session uint64, budget int) int {
 	lease := r.live.LeasesBySession.First(session)
 	if lease != 0 {
 		r.live.Leases.Delete(lease)
@@ -41,13 +41,20 @@ func (r *request) purgeRecord(session uint64) int {
 	if handle != 0 {
 		return r.purgeHandle(session, handle)
 	}
-	slots := r.live.Slots(session)
-	if len(slots) > 0 {
-		r.live.Retries.Delete(live.RetryKey{Session: session, Slot: uint64(slots[0])})
-	} else {
+	ids := slices.Clone(r.live.RetryIDs(session))
+	if len(ids) == 0 {
 		r.live.Sessions.Delete(session)
+		return 1
 	}
-	return 1
+	if len(ids) > budget {
+		// Those go first whose keys are lowest.
+		slices.SortFunc(ids, func(a, b uint64) int { return cmp.Compare(a%meta.RetrySlots, b%meta.RetrySlots) })
+		ids = ids[:budget]
+	}
+	for _, id := range ids {
+		r.live.Retries.Delete(live.RetryKeyOf(session, id))
+	}
+	return len(ids)
 }
 
 // abandonBrokenDeposit lets a deposit be repeated whose session ended before it gave contents.
@@ -96,23 +103,22 @@ func purgeRetries(r *request) {
 
 // purgeRetriesOf returns how many retry records the session had.
 func (r *request) purgeRetriesOf(number uint64) int {
-	slots := r.live.Slots(number)
-	var floor uint64
-	// Deleting a slot moves only those after it.
-	for _, slot := range slices.Backward(slots) {
-		key := live.RetryKey{Session: number, Slot: uint64(slot)}
-		retry := r.live.Retries.Get(key)
-		if retry.LeaseTime+meta.RetryKeepMillis <= r.leaseTime {
-			r.live.Retries.Delete(key)
-			floor = max(floor, retry.ID)
+	ids := r.live.RetryIDs(number)
+	r.oldIDs = r.oldIDs[:0]
+	for _, id := range ids {
+		if r.live.Retries.Get(live.RetryKeyOf(number, id)).LeaseTime+meta.RetryKeepMillis <= r.leaseTime {
+			r.oldIDs = append(r.oldIDs, id)
 		}
 	}
-	if floor != 0 {
+	for _, id := range r.oldIDs {
+		r.live.Retries.Delete(live.RetryKeyOf(number, id))
+	}
+	if len(r.oldIDs) > 0 {
 		session := r.live.Sessions.Get(number)
-		session.Floor = max(session.Floor, floor)
+		session.Floor = max(session.Floor, slices.Max(r.oldIDs))
 		r.live.Sessions.Set(number, session)
 	}
-	return len(slots)
+	return len(ids)
 }
 
 func purgeFeed(r *request) {
@@ -195,7 +201,7 @@ func (r *request) announceJob(j *job, at place, isDirectory bool) int {
 		r.offer(e, j.inode, nil)
 	}
 	deliverEvents(r)
-	if first := way.first(); first.inode != meta.Root && underRules7(r, nil) {
+	if first := way.first(); first.inode != meta.Root {
 		r.reportMissed(first.inode)
 	}
 	return way.depth + 1
@@ -215,13 +221,11 @@ func (r *request) foreseePurge() {
 		r.findings = findings{}
 		r.handle = handle
 		r.findOpened()
-		if r.subject.isOrphan() {
-			fetchBelongings(r)
-		}
 	}
 	// A scan that lacks a page ends early, so the next try must begin where this one does.
 	trashFrom := r.trashFrom
-	r.findLapsed(func([]byte) { fetchTrashedXattrs(r) })
+	// The rounds between the view and the purge may put any number of records, and so raise its budget to the most.
+	r.findLapsed(r.trashBudget(meta.PurgeFollows), func([]byte) { fetchTrashedXattrs(r) })
 	r.trashFrom = trashFrom
 	cursor := r.live.Globals.At(r.epoch, struct{}{}).JobCursor
 	positions := map[uint64]place{}

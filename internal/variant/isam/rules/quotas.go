@@ -25,6 +25,10 @@ func outOf(quota live.Quota) condition {
 	}
 }
 
+func retriesAreScarce(r *request, f *found) bool {
+	return r.live.Total[live.RetryQuota] >= meta.SpareRetries || !underRules8(r, f)
+}
+
 func usesTwiceItsRetries(r *request, _ *found) bool { return r.usesShares(live.RetryQuota, 2) }
 
 // usesShares reports whether the caller's name uses so many times what its shares allow.
@@ -88,14 +92,14 @@ func overrunsAccount(r *request, _ *found) bool {
 		return false
 	}
 	_, account := r.billedAccount()
-	return b.files > 0 && passes(account.Files, uint64(b.files), r.bindingFileLimit(account)) ||
+	return b.files > 0 && passes(account.Files, uint64(b.files), bindingFileLimit(account)) ||
 		b.gained > b.lost && passes(account.Bytes, b.gained-b.lost, account.ByteLimit)
 }
 
 // bindingFileLimit leaves out the mark of an account that awaits its first count.
-func (r *request) bindingFileLimit(account live.Account) uint64 {
+func bindingFileLimit(account live.Account) uint64 {
 	const lowBits = 56
-	if account.FileLimit>>lowBits == meta.AwaitingMark && underRules7(r, nil) {
+	if account.FileLimit>>lowBits == meta.AwaitingMark {
 		return account.FileLimit & (1<<lowBits - 1)
 	}
 	return account.FileLimit

@@ -30,6 +30,8 @@ const (
 	trashTag
 	gaugesTag
 	cacheTag
+	historyTag
+	arrivalsTag
 )
 
 // The extras of attributes.
@@ -76,7 +78,7 @@ func (r *request) attributes(f *found, listedName []byte) []byte {
 		extra(digestExtra)
 		w.Raw(digest)
 	}
-	if len(locator) > 0 {
+	if len(locator) > 0 && !r.omitsLocators() {
 		extra(locatorExtra)
 		w.Bytes(locator)
 	}
@@ -100,7 +102,7 @@ func (r *request) attributes(f *found, listedName []byte) []byte {
 		w.Uint(xattrs)
 	}
 	effective := r.effectiveRetention(f)
-	shownDefault := r.defaultOf(f)
+	shownDefault := f.standingDefault()
 	if effective != (retention{}) || shownDefault != (defaults{}) {
 		extra(retentionExtra)
 		encodeRetention(w, effective, shownDefault)
@@ -123,6 +125,10 @@ func (r *request) shownContents(f *found) (digest, locator []byte) {
 		return meta.HiddenDigest[:], nil
 	}
 	return nil, nil
+}
+
+func (r *request) omitsLocators() bool {
+	return r.has(meta.NoLocator) && (r.call.Op == meta.OpStat || r.call.Op == meta.OpList)
 }
 
 func moreSection(r *request)       { r.section(moreTag) }
@@ -157,13 +163,15 @@ func vaultSection(r *request) {
 	v.encode(r.section(vaultTag, v.inode))
 }
 
-// lookInside has the sections after it describe the places in the subject, if it has any. Its state as a member stays.
+// lookInside has the sections after it describe the places in the subject, if it has any. Its state as a member and its history stay.
 func lookInside(r *request) {
 	f := &r.subject
 	if f.isDirectory() && !f.isOrphan() {
 		inside := found{way: describe(f.way, f.name, f.traits())}
 		inside.isMember = f.isMember
 		inside.state = f.state
+		inside.opened = f.opened
+		inside.overwritten = f.overwritten
 		*f = inside
 	}
 }
@@ -176,6 +184,13 @@ func usageSection(r *request) {
 	w.Int(account.Bytes)
 	w.Uint(account.FileLimit)
 	w.Uint(account.ByteLimit)
+}
+
+func historySection(r *request) {
+	w := r.section(historyTag)
+	w.Int(r.subject.opened)
+	w.Uint(r.subject.overwritten)
+	w.Int(r.gauge(meta.GaugeSwitched, 0))
 }
 
 func xattrValueSection(r *request) {
@@ -327,7 +342,7 @@ func eventSections(r *request) {
 	if sequence < r.watch.Next {
 		sequence = r.eventsFrom(sequence)
 	}
-	if sequence < r.watch.Next || r.hasJobs && underRules6(r, nil) {
+	if sequence < r.watch.Next || r.hasJobs {
 		moreSection(r)
 	}
 	r.section(cursorTag, cursorOf(&r.watch, sequence))
@@ -358,7 +373,7 @@ type eventDetail struct {
 
 func (r *request) detailSection(d eventDetail) {
 	namesXattr := d.op == meta.OpSetXattr || d.op == meta.OpRemoveXattr
-	if namesXattr && underRules7(r, nil) && r.hidesXattr(d.text) {
+	if namesXattr && r.hidesXattr(d.text) {
 		d.text = nil
 	}
 	w := r.section(detailTag)

@@ -10,6 +10,8 @@ import (
 
 func seconds(count uint64) int64 { return int64(count) * int64(time.Second) }
 
+func millis(count int64) int64 { return count * int64(time.Millisecond) }
+
 // vault returns the one that the place is in, or nil.
 func (f *found) vault() *vault {
 	if f.way == nil {
@@ -55,15 +57,34 @@ func isFrozen(r *request, f *found) bool {
 // isLoose says that a file's retention comes from its vault, and is not in its node.
 func (f *found) isLoose() bool { return f.isMember && !f.isDirectory() && f.state != fixed }
 
-func (r *request) effectiveRetention(f *found) retention {
-	if isOpenDraft(r, f) {
-		return retention{}
+// untilFirstEnd is the retention of a loose file that has settled, by wall time alone.
+func (f *found) untilFirstEnd() retention {
+	v := f.vault()
+	return v.retentionFrom(f.ctime + millis(int64(v.settleMillis)))
+}
+
+// untilLastEnd also makes up for what an outage has taken of the period, since lease time stood still meanwhile.
+func (r *request) untilLastEnd(f *found) retention {
+	v := f.vault()
+	term := f.untilFirstEnd()
+	remainderMillis := int64(f.since + v.settleMillis + 1000*v.periodSeconds - r.leaseTime)
+	last := r.now + millis(remainderMillis)
+	isShort := term.mode != 0 && remainderMillis > 0 && last-term.until >= millis(meta.EndSlackMillis)
+	if isShort && underRules8(r, f) && term.until > r.gauge(meta.GaugeSwitched, 0) {
+		term.until = last
 	}
+	return term
+}
+
+func (r *request) effectiveRetention(f *found) retention {
 	if !f.isLoose() || !isSettled(r, f) {
 		return f.retention
 	}
-	v := f.vault()
-	return v.retentionFrom(f.ctime + int64(v.settleMillis)*int64(time.Millisecond))
+	first := f.untilFirstEnd()
+	if first.until > r.now {
+		return first
+	}
+	return r.untilLastEnd(f)
 }
 
 // dueRetention is what an inode has in its node once it is fixed.
@@ -74,13 +95,18 @@ func (r *request) dueRetention(f *found) retention {
 	if !isSettled(r, f) {
 		return f.vault().retentionFrom(r.now)
 	}
+	return r.untilLastEnd(f)
+}
+
+// oldRetention is the one that a Retain must not weaken.
+func (r *request) oldRetention(f *found) retention {
+	if f.isLoose() && !isSettled(r, f) {
+		return r.dueRetention(f)
+	}
 	return r.effectiveRetention(f)
 }
 
 func isLocked(r *request, f *found) bool { return isHeld(r, f) || r.inForce(r.effectiveRetention(f)) }
-
-// isKept differs from isLocked, outside vaults, only for an open draft.
-func isKept(r *request, f *found) bool { return isHeld(r, f) || r.inForce(f.retention) }
 
 func isHeld(_ *request, f *found) bool      { return f.holds.count > 0 }
 func isUnderHold(_ *request, f *found) bool { return f.way.held }
@@ -100,7 +126,7 @@ var (
 	ofVault            = protection{never, always, either(isHeld, either(not(byOperator), inRename))}
 	ofDirectoryInVault = protection{never, either(either(isFixed, isOld), isUnderHold), either(isHeld, isUnderHold)}
 	ofFileInVault      = protection{isFrozen, isFrozen, either(isLocked, all(isFrozen, isUnderHold))}
-	ofAnythingElse     = protection{isLocked, either(isKept, either(isPinned, isAnchored)), isKept}
+	ofAnythingElse     = protection{isLocked, either(isLocked, either(isPinned, isAnchored)), isLocked}
 )
 
 func protectionOf(f *found) *protection {
@@ -120,7 +146,7 @@ func protectedFromMoving(r *request, f *found) bool  { return protectionOf(f).fr
 func protectedFromRemoval(r *request, f *found) bool { return protectionOf(f).fromRemoval(r, f) }
 
 func weakensRetention(r *request, f *found) bool {
-	old := r.dueRetention(f)
+	old := r.oldRetention(f)
 	return r.inForce(old) && (r.call.RetainMode < old.mode || r.call.Until < old.until)
 }
 
@@ -152,23 +178,20 @@ func draftVault(r *request) {
 	f.defaults = defaults{}
 }
 
+// draftRetention keeps a last end that is later than Until, since the caller was shown only the first.
 func draftRetention(r *request) {
 	f := &r.subject
-	if f.anchor.isDraft {
-		f.endDraft()
+	wasInForce := r.inForce(r.oldRetention(f))
+	fixSubject(r)
+	until := r.call.Until
+	if wasInForce {
+		until = max(until, f.retention.until)
 	}
-	switch {
-	case !r.has(meta.Default):
-		f.retention = retention{r.call.RetainMode, r.call.Until}
-		anchorWay(r)
-	case underRules5(r, f):
-		f.defaults = defaults{r.call.RetainMode, r.call.Period}
-	default:
-		f.defaults = defaults{}
-	}
+	f.retention = retention{r.call.RetainMode, until}
 }
 
 func addHold(r *request) {
+	fixSubject(r)
 	r.subject.holds = r.subject.holds.with(&r.arena, namesOnly, r.call.Name, "")
 	r.subject.holdNumber = r.number
 }
@@ -177,15 +200,26 @@ func dropHold(r *request) {
 	r.subject.holds = r.subject.holds.without(&r.arena, namesOnly, r.call.Name)
 }
 
+// fixSubject does nothing unless the subject is a member.
 func fixSubject(r *request) {
-	r.subject.retention = r.dueRetention(&r.subject)
-	r.subject.state = fixed
+	f := &r.subject
+	if f.isMember {
+		f.retention = r.dueRetention(f)
+		f.state = fixed
+		r.draft.fixes = true
+	}
 }
 
-// fixWay stops at a directory that is fixed, since those above it are too.
-func fixWay(r *request) {
+func fixWay(r *request)        { r.fixDirectories(r.subject.way) }
+func fixTargetsWay(r *request) { r.fixDirectories(r.target.way) }
+
+// fixDirectories does nothing unless the write fixes its subject. It stops at a directory that is fixed, since those above it are too.
+func (r *request) fixDirectories(way *directory) {
+	if !r.draft.fixes {
+		return
+	}
 	above := &r.spare
-	for d := r.subject.way; d.inode != d.vault.inode; d = d.up {
+	for d := way; d.inode != d.vault.inode; d = d.up {
 		r.readDirectory(above, d)
 		if above.state == fixed {
 			return

@@ -12,15 +12,16 @@ func (r *request) gauge(kind, number uint64) int64 {
 }
 
 func (r *request) moveGauge(kind, number uint64, change int64) {
-	if change != 0 && underRules6(r, nil) {
-		key := live.GaugeKey{Kind: kind, Number: number}
-		r.live.Gauges.Set(key, r.live.Gauges.Get(key)+change)
+	if change != 0 {
+		r.setGauge(kind, number, r.gauge(kind, number)+change)
 	}
 }
 
-func setGauge(r *request) {
-	r.live.Gauges.Set(live.GaugeKey{Kind: uint64(r.call.Mode), Number: r.call.At}, int64(r.call.Size))
+func (r *request) setGauge(kind, number uint64, value int64) {
+	r.live.Gauges.Set(live.GaugeKey{Kind: kind, Number: number}, value)
 }
+
+func setGivenGauge(r *request) { r.setGauge(uint64(r.call.Mode), r.call.At, int64(r.call.Size)) }
 
 // footprint is the room that something takes, and whose that is.
 type footprint struct {
@@ -57,7 +58,7 @@ type need struct {
 
 func lacksRoom(r *request, f *found) bool {
 	n := r.draft.need
-	if n.of == nil || underRules5(r, f) || byOperator(r, f) {
+	if n.of == nil || byOperator(r, f) {
 		return false
 	}
 	room := r.gauge(meta.GaugeRoom, 0)

@@ -132,7 +132,7 @@ func renewLease(r *request) {
 	r.lease.Deadline = max(r.lease.Deadline, r.deadlineFor(uint64(r.call.TTL)))
 	r.live.Leases.Set(r.lease.number, r.lease.Lease)
 	endsWithSession := r.lease.Space != 0 && r.call.TTL == meta.MaxTTLMillis
-	if underRules6(r, nil) && !endsWithSession {
+	if !endsWithSession {
 		r.prolongSession(r.lease.Deadline)
 	}
 }
@@ -145,7 +145,7 @@ func openSubject(r *request) {
 	if f.isMember && handle.Access&meta.Write != 0 {
 		handle.Access |= depositing
 	}
-	if creates(r, f) && underRules7(r, f) {
+	if creates(r, f) {
 		handle.Access |= creating
 	}
 	if !f.isDirectory() {
@@ -185,24 +185,12 @@ func closeHandle(r *request) {
 }
 
 // finishDeposit follows closeHandle in a Close. It keeps a later writer's failure from abandoning what the last one finished.
-var finishDeposit = only(all(closingStamps, underRules7, isPlain, not(hasWriter)), func(r *request) {
-	r.subject.state = closed
-	r.save(&r.subject)
-})
+var finishDeposit = only(all(closingStamps, isPlain, not(hasWriter)), finish, saveSubject)
 
-func lacksContents(r *request, f *found) bool {
-	if underRules5(r, f) {
-		return f.size == 0
-	}
-	return f.digest == nil && len(f.locator) == 0
-}
+func lacksContents(_ *request, f *found) bool { return f.digest == nil && len(f.locator) == 0 }
 
 // abandon keeps a member from settling.
 func abandon(r *request) { r.subject.state = abandoned }
 
-// resume lets an abandoned file settle again.
-func (n *node) resume() {
-	if n.state == abandoned {
-		n.state = plain
-	}
-}
+// finish says that a member is whole.
+func finish(r *request) { r.subject.state = closed }

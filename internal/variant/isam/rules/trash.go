@@ -15,11 +15,8 @@ func (r *request) trashSpan() uint64 {
 	return cmp.Or(uint64(r.gauge(meta.GaugeSpan, 0)), meta.SpanMillis)
 }
 
-func (r *request) trashDeadline(kind meta.TrashKind) uint64 {
+func (r *request) trashDeadline() uint64 {
 	span := r.trashSpan()
-	if kind == meta.OverwrittenAgain {
-		return (r.leaseTime/span + 2) * span
-	}
 	return (r.leaseTime/span + 1 + meta.PeriodSpans) * span
 }
 
@@ -59,7 +56,7 @@ func (r *request) countTrashed(t trashed, n *node, sign int64) {
 	taken := footprint{t.uid, meta.RoomUnit}
 	if t.kind == meta.Destroyed {
 		taken.bytes = n.footprint().bytes
-	} else if n.kind == meta.TypeSymlink && underRules7(r, nil) {
+	} else if n.kind == meta.TypeSymlink {
 		taken.bytes += n.size
 	}
 	r.occupy(taken, sign)
@@ -79,7 +76,7 @@ func (r *request) putTrashed(t trashed, caller string, at place, n *node, encode
 	w.Int(r.now)
 	w.String(caller)
 	w.Raw(encoded)
-	key := r.trashKey(r.trashDeadline(t.kind), at, n.version)
+	key := r.trashKey(r.trashDeadline(), at, n.version)
 	r.changes.Write(key, nil, *w)
 	if string(key) < r.trashFrom {
 		r.trashFrom = string(key)
@@ -95,39 +92,30 @@ func (r *request) trash(kind meta.TrashKind, f *found, old *node) {
 
 // trashEntry precedes all other effects of a removal.
 func (r *request) trashEntry(f *found) {
-	switch {
-	case underRules5(r, f):
-	case r.draft.doomed == f:
-		r.trash(meta.Destroyed, f, &f.node)
-	default:
-		r.trash(meta.Unlinked, f, &f.node)
+	kind := meta.Unlinked
+	if r.draft.doomed == f {
+		kind = meta.Destroyed
 	}
+	r.trash(kind, f, &f.node)
 }
 
 func (r *request) trashOrphan(f *found) {
-	if underRules6(r, f) {
-		from := len(r.arena)
-		f.encode(&r.arena)
-		r.putTrashed(trashed{meta.Destroyed, f.account, f.uid}, "", place{}, &f.node, r.arena[from:])
-	}
+	from := len(r.arena)
+	f.encode(&r.arena)
+	r.putTrashed(trashed{meta.Destroyed, f.account, f.uid}, "", place{}, &f.node, r.arena[from:])
 }
 
 // draftOverwrite is for a write that overwrites its subject.
 func draftOverwrite(r *request) {
-	f := &r.subject
-	long := r.trashDeadline(meta.Overwritten)
-	r.draft.need = need{r.call.Caller.UID, f}
-	r.draft.overwrite = meta.Overwritten
-	if f.overwritten == long && !underRules7(r, f) {
-		r.draft.overwrite = meta.OverwrittenAgain
-	}
-	f.overwritten = long
+	r.draft.need = need{r.call.Caller.UID, &r.subject}
+	r.draft.overwrites = true
+	r.subject.overwritten = r.trashDeadline()
 }
 
 func trashOverwritten(r *request) {
-	if r.draft.overwrite != 0 {
+	if r.draft.overwrites {
 		r.spare.decode(r.subject.stored)
-		r.trash(r.draft.overwrite, &r.subject, &r.spare.node)
+		r.trash(meta.Overwritten, &r.subject, &r.spare.node)
 	}
 }
 
@@ -165,14 +153,22 @@ func (r *request) hasLapsed(key []byte) bool {
 	return period <= r.leaseTime && deadlineOf(key) <= r.leaseTime-period
 }
 
+// trashBudget is what a purge may spend if the trash has grown by so many records since the one before.
+func (r *request) trashBudget(growth int64) int {
+	if !underRules8(r, nil) {
+		return meta.PurgeWork
+	}
+	return meta.PurgeWork + 2*int(min(max(growth, 0), meta.PurgeFollows))
+}
+
 // findLapsed finds each record that one purge drops, and moves trashFrom past them. It returns their cost.
-func (r *request) findLapsed(visit func(key []byte)) (spent int) {
+func (r *request) findLapsed(budget int, visit func(key []byte)) (spent int) {
 	from := []byte(r.trashFrom)
 	if !r.hasLapsed(from) {
 		return 0
 	}
-	s := r.scanFrom(1, from, false, meta.PurgeWork)
-	for ; s.key != nil && spent < meta.PurgeWork && r.hasLapsed(s.key); s.advance() {
+	s := r.scanFrom(1, from, false, budget)
+	for ; s.key != nil && spent < budget && r.hasLapsed(s.key); s.advance() {
 		r.trashed = decodeTrashed(s.value, &r.subject.node)
 		spent += 1 + int(bit(r.subject.largeXattrs, wasDestroyed(r, nil)))
 		visit(s.key)
@@ -182,14 +178,21 @@ func (r *request) findLapsed(visit func(key []byte)) (spent int) {
 }
 
 func purgeTrash(r *request) {
-	spent := r.findLapsed(func(key []byte) {
+	growth := r.gauge(meta.GaugeRecords, 0) - r.gauge(meta.GaugeSwept, 0)
+	spent := r.findLapsed(r.trashBudget(growth), func(key []byte) {
 		r.drop(key)
 		r.moveGauge(meta.GaugeLapsed, 0, +1)
 	})
 	r.trashWaits = spent >= meta.PurgeWork
+	if underRules8(r, nil) {
+		r.setGauge(meta.GaugeSwept, 0, r.gauge(meta.GaugeRecords, 0))
+	}
 }
 
-var fetchTrashedXattrs = only(wasDestroyed, fetchBelongings)
+var fetchTrashedXattrs = only(wasDestroyed, func(r *request) {
+	for range r.largeXattrsOf(&r.subject) {
+	}
+})
 
 func trashSections(r *request) {
 	s := r.scanFrom(1, r.trashPosition(), false, 1)

@@ -34,6 +34,7 @@ const writesAhead, decisionsAhead = 5, 6
 func (r *request) warmWritesAfter(index int, writes []meta.Call, known []foresight) {
 	if i := index + 1; i >= 0 && i < len(writes) {
 		r.warmPairs(&known[i], &r.likely)
+		r.warmFreed(&writes[i])
 	}
 	if i := index + 2; i >= 0 && i < len(writes) {
 		r.likely = r.warmBeyondCells(&writes[i], &known[i], r.globals.Base+uint64(i))
@@ -57,6 +58,17 @@ func (r *request) warmPairs(known *foresight, likely *timing) {
 		if deadline != 0 {
 			r.live.Deadlines.WarmTimers(deadline)
 		}
+	}
+}
+
+// warmFreed asks for the first retry record that a write will free. Most free one.
+func (r *request) warmFreed(call *meta.Call) {
+	if call.Unanswered == 0 {
+		return
+	}
+	ids := r.live.RetryIDs(call.Session)
+	if len(ids) > 0 {
+		r.live.Retries.Warm(live.RetryKeyOf(call.Session, ids[0]))
 	}
 }
 
@@ -150,7 +162,7 @@ func (r *request) warmBeyondCells(call *meta.Call, known *foresight, number uint
 		return likely
 	}
 	if call.Op.NeedsID() {
-		warm.Slice(r.live.Slots(call.Session))
+		r.live.WarmRetryIDs(call.Session)
 	}
 	if touchesHandle(call) {
 		r.live.HandlesBySession.WarmPairs(call.Session)
@@ -195,12 +207,12 @@ func (r *request) warmRetries() {
 		r.live.WarmUse(session)
 	}
 	for _, session := range sessions {
-		warm.Slice(r.live.Slots(session))
+		r.live.WarmRetryIDs(session)
 	}
 	records := 0
 	for i := 0; i < len(sessions) && records < meta.PurgeRetries; i++ {
-		for _, slot := range r.live.Slots(sessions[i]) {
-			r.live.Retries.Warm(live.RetryKey{Session: sessions[i], Slot: uint64(slot)})
+		for _, id := range r.live.RetryIDs(sessions[i]) {
+			r.live.Retries.Warm(live.RetryKeyOf(sessions[i], id))
 			records++
 		}
 	}

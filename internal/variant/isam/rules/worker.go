@@ -37,6 +37,8 @@ type writer struct {
 	// spare holds a directory that an effect changes in passing.
 	spare found
 	chain []*directory
+	// oldIDs are those of the retry records that the purge is about to delete.
+	oldIDs []uint64
 	// ownCall is one that the purge makes.
 	ownCall meta.Call
 }
@@ -47,8 +49,8 @@ type draft struct {
 	need need
 	// footprint is the subject's before the write.
 	footprint footprint
-	// overwrite is 0 unless it overwrites its subject.
-	overwrite meta.TrashKind
+	// These say what it does to its subject.
+	overwrites, fixes bool
 	// doomed is the inode that it destroys, or whose last trash record it drops, or nil.
 	doomed         *found
 	deliveries     []delivery
@@ -58,10 +60,8 @@ type draft struct {
 	// spread is that of the file whose change it announces, as far as it was counted.
 	spread int
 	// rises may have several for one directory.
-	rises []rise
-	// pinWay has its pins changed by pinChange.
-	pinWay    *directory
-	pinChange int64
+	rises    []rise
+	pinnings []pinning
 
 	// The effects leave these for the reply.
 	newHandle  uint64
@@ -69,7 +69,9 @@ type draft struct {
 	renewed    []byte
 }
 
-func (d *draft) reset() { *d = draft{deliveries: d.deliveries[:0], rises: d.rises[:0]} }
+func (d *draft) reset() {
+	*d = draft{deliveries: d.deliveries[:0], rises: d.rises[:0], pinnings: d.pinnings[:0]}
+}
 
 func (w *writer) bytesOf(s string) []byte {
 	w.arena.Rest(s)
@@ -89,8 +91,8 @@ func (r *request) apply(round *variant.Round, p *plan, out *variant.Results) {
 		r.genesis()
 	}
 	r.leap = r.globals.Leap
-	if underRules6(r, nil) {
-		r.giveSlots()
+	if underRules8(r, nil) && r.gauge(meta.GaugeSwitched, 0) == 0 {
+		r.setGauge(meta.GaugeSwitched, 0, max(r.now, 1))
 	}
 	for i := -decisionsAhead; i < 0; i++ {
 		r.warmDecisionsAfter(i, round.Decisions)
