@@ -86,6 +86,37 @@ func TestCalendarAgreesWithAnIndex(t *testing.T) {
 	})
 }
 
+func TestQueueIsASortedSetAndGivesRoomBack(t *testing.T) {
+	var got queue
+	var want []uint64
+	compare := func() {
+		if !slices.Equal(got.all(), want) || cap(got.room) > max(32, 8*(len(want)+1)) {
+			t.Fatalf("the queue has %v in room for %d, want %v", got.all(), cap(got.room), want)
+		}
+	}
+	add := func(key uint64) {
+		at, found := slices.BinarySearch(want, key)
+		if !found {
+			want = slices.Insert(want, at, key)
+			got.add(key)
+		}
+	}
+	remove := func(key uint64) {
+		at, found := slices.BinarySearch(want, key)
+		if found {
+			want = slices.Delete(want, at, at+1)
+			got.remove(key)
+		}
+	}
+	const keys = 1024
+	churn(keys, add, remove, compare)
+	for key := range uint64(20 * keys) {
+		add(key)
+		remove(key - keys)
+		compare()
+	}
+}
+
 func TestHashedIsAMap(t *testing.T) {
 	const keys = 100_000
 	var got hashed[uint64, uint64]

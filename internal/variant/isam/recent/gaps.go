@@ -9,12 +9,16 @@ import (
 	"ledgerline/internal/core/variant"
 	"ledgerline/internal/variant/isam/field"
 	"ledgerline/internal/variant/isam/live"
+	"ledgerline/meta"
 )
 
 const (
 	mostSurveys = 1024
 	// mostGaps has one for each view of a run that grows, and some for other runs.
 	mostGaps = variant.MaxViews + 32
+	// mostWideGaps has one more for each link that a write may visit. Only mostWideSurveys have so many, which bounds their memory.
+	mostWideGaps    = mostGaps + meta.MaxSpread
+	mostWideSurveys = 16
 	// idleCheckpoints is how long a survey that nobody uses is kept.
 	idleCheckpoints = 256
 )
@@ -29,6 +33,8 @@ type Gaps struct {
 	mu sync.Mutex
 	// surveys has one for each owner of rows that has had a gap of late.
 	surveys map[string]*survey
+	// wide has those that may keep mostWideGaps, from the oldest.
+	wide []*survey
 	// published is the epoch of the last rows that were cut out.
 	published live.Epoch
 	// uses counts the times that a gap was added or used.
@@ -42,6 +48,7 @@ type survey struct {
 	arrivals []arrival
 	since    live.Epoch
 	idleFor  int
+	isWide   bool
 }
 
 // gap runs up to but not including to.
@@ -56,6 +63,8 @@ type gap struct {
 func (g gap) covers(other gap) bool {
 	return g.asOf == other.asOf && other.until <= g.until && g.from <= other.from && other.to <= g.to
 }
+
+func (g gap) overlaps(other gap) bool { return g.from < other.to && other.from < g.to }
 
 type arrival struct {
 	key   string
@@ -98,12 +107,29 @@ func (g *Gaps) Add(from, to []byte, epoch live.Epoch) {
 		added.until = epoch
 	}
 	s.gaps = slices.DeleteFunc(s.gaps, added.covers)
+	// One write visits all of a file's runs in turn, and would push out each gap before the next write could use it.
+	if from[0] == field.Backlinks && len(s.gaps) == mostGaps && !slices.ContainsFunc(s.gaps, added.overlaps) {
+		g.widen(s)
+	}
 	found := survey{gaps: []gap{added}}
 	for i := len(s.arrivals) - 1; i >= 0 && s.arrivals[i].epoch > epoch; i-- {
 		found.cut(s.arrivals[i].key)
 	}
 	s.gaps = append(s.gaps, found.gaps...)
 	s.trim()
+}
+
+func (g *Gaps) widen(s *survey) {
+	if s.isWide {
+		return
+	}
+	s.isWide = true
+	g.wide = append(g.wide, s)
+	if len(g.wide) > mostWideSurveys {
+		g.wide[0].isWide = false
+		g.wide[0].trim()
+		g.wide = slices.Delete(g.wide, 0, 1)
+	}
 }
 
 func (g *Gaps) surveyOf(owner string) *survey {
@@ -114,10 +140,15 @@ func (g *Gaps) surveyOf(owner string) *survey {
 		if len(g.surveys) < mostSurveys {
 			break
 		}
-		delete(g.surveys, other)
+		g.drop(other)
 	}
 	g.surveys[owner] = &survey{since: g.published}
 	return g.surveys[owner]
+}
+
+func (g *Gaps) drop(owner string) {
+	g.wide = slices.DeleteFunc(g.wide, func(s *survey) bool { return s == g.surveys[owner] })
+	delete(g.surveys, owner)
 }
 
 func (s *survey) cut(key string) {
@@ -133,9 +164,13 @@ func (s *survey) cut(key string) {
 }
 
 func (s *survey) trim() {
-	if len(s.gaps) > mostGaps {
+	most := mostGaps
+	if s.isWide {
+		most = mostWideGaps
+	}
+	if len(s.gaps) > most {
 		slices.SortFunc(s.gaps, func(a, b gap) int { return cmp.Compare(b.lastUse, a.lastUse) })
-		s.gaps = slices.Delete(s.gaps, mostGaps, len(s.gaps))
+		s.gaps = slices.Delete(s.gaps, most, len(s.gaps))
 	}
 }
 
@@ -164,7 +199,7 @@ func (g *Gaps) forget(through live.Epoch) {
 		s.since = max(s.since, through)
 		s.idleFor++
 		if s.idleFor > idleCheckpoints {
-			delete(g.surveys, owner)
+			g.drop(owner)
 		}
 	}
 }

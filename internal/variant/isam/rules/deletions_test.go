@@ -15,7 +15,7 @@ import (
 	"ledgerline/meta"
 )
 
-func check(t *testing.T, err error) {
+func check(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -36,7 +36,7 @@ func (r *countingReader) Buffer(blocks int) []byte {
 // rig is an engine whose store has no ranged table. So deletions stay, as they do while the rewriter is behind.
 type rig struct {
 	*Engine
-	t         *testing.T
+	t         testing.TB
 	dir       string
 	reader    *countingReader
 	round     uint64
@@ -44,7 +44,7 @@ type rig struct {
 	unstored  record.Batch
 }
 
-func newRig(t *testing.T) *rig {
+func newRig(t testing.TB) *rig {
 	r := &rig{t: t, dir: t.TempDir()}
 	r.open()
 	t.Cleanup(func() { check(t, r.paged.Close()) })
@@ -160,6 +160,22 @@ func TestCallsByNumberShareOneWalkOverRemovedLinks(t *testing.T) {
 		r.apply(writes)
 		r.expectOneWalk(links, links)
 	})
+	t.Run("when a new link follows each removal", func(t *testing.T) {
+		r, inode := linked(t)
+		var writes []meta.Call
+		for i, unlink := range unlinks {
+			writes = append(writes, unlink, repeated(1, meta.Request{Op: meta.OpLink, At: inode, ToPath: name(links + i)})[0])
+		}
+		const perRound = 400
+		for some := range slices.Chunk(writes, perRound) {
+			r.apply(some)
+			if r.round%4 == 0 {
+				r.store()
+			}
+		}
+		// Each link is found twice, by its plan and by the worker.
+		r.expectOneWalk(links, 2*links)
+	})
 	t.Run("in a view that is not the latest", func(t *testing.T) {
 		r, inode := linked(t)
 		r.apply(unlinks)
@@ -182,6 +198,28 @@ func TestCallsByNumberShareOneWalkOverRemovedLinks(t *testing.T) {
 		}
 		r.expectOneWalk(links, 5*len(views))
 	})
+}
+
+func TestLocksShareOneWalkOverTheRemovedLinksInAllParents(t *testing.T) {
+	const parents, deadEach, locks = 200, 300, 5
+	r := newRig(t)
+	r.apply(repeated(1, meta.Request{Op: meta.OpCreate, Path: "file"}))
+	r.apply(calls(parents, func(i int) meta.Request { return meta.Request{Op: meta.OpMkdir, Path: fmt.Sprint(i)} }))
+	r.apply(calls(parents, func(i int) meta.Request {
+		return meta.Request{Op: meta.OpLink, Path: "file", ToPath: fmt.Sprint(i, "/last")}
+	}))
+	dead := func(i int) string { return fmt.Sprint(i/deadEach, "/", i) }
+	r.apply(calls(parents*deadEach, func(i int) meta.Request { return meta.Request{Op: meta.OpLink, Path: "file", ToPath: dead(i)} }))
+	r.apply(calls(parents*deadEach, func(i int) meta.Request { return meta.Request{Op: meta.OpUnlink, Path: dead(i)} }))
+	for range locks {
+		for _, op := range []meta.Op{meta.OpHold, meta.OpUnhold} {
+			reply := r.apply(repeated(1, meta.Request{Op: op, Path: "file", Name: "case", Flags: meta.Heavy}))
+			if reply.More {
+				t.Fatalf("%v did not reach all the parents", op)
+			}
+		}
+	}
+	r.expectOneWalk(parents*deadEach, 2*locks*parents)
 }
 
 func TestANewSeatsPurgesShareOneWalkOverDroppedTrashAndKeepNoPagesOfIt(t *testing.T) {
