@@ -307,3 +307,37 @@ It now counts the overflow's rows too, and treats the two tables of large xattrs
 That walk is made again if its gap is forgotten: there are 96 for each of 1,024 owners, and a new machine has none.
 
 An orphan's holders (X3) are a ring in memory that has no dead rows. Rules 7 end the search at 512. Rules 5 and 6 still demand all of it, and a count of the holders that have not ended would only move the work to the end of a session.
+
+## Rules 8
+
+Rules 5 and 6 are gone, with the giving of slots, and `underRules8` is the only condition on the version. The store's format is as it was: every layout already had an empty section for `v`.
+
+| Question | Choice | What was not chosen, and why |
+|---|---|---|
+| Where do arrivals lie? | In a live table, as moves do. The worker warms the next slot after each. By the size of its cells, a full table takes about 10 MB. | A paged table would spare that memory, but a page of `Moves` would wait for the disk, and the count would be one more thing to set right at each start. |
+| Which retry records does a write free? | A session lists its records by ID, where it listed them by slot. The list has free room at its front, so adding or removing at either end moves nothing, whatever lies between. | The order of slots is that of IDs only while these lie within 1,024 of each other. Two lists would double the upkeep. The purge wants the order of keys only when its budget ends within a session, and sorts then. |
+| How is a reach counted? | Once for a request, by the first clause that asks, with one seek for each parent. It stops above 40 for a light request and above 512 for a heavy one. The ways that it finds are those that get anchored or pinned. | A scan of the backlinks would pay for 65,000 links in one directory. |
+| How much trash does a purge's plan fetch? | As much as the greatest budget could drop, which is 4,608 records, and only while some have lapsed. | The budget depends on rounds that the plan's view lacks, so one that was worked out from the view would leave pages to the serial stage. The extra reading was not measured. |
+
+The list of IDs costs 8 bytes for each record, where it cost 2. It also changes when a slot's record is replaced, under rules 7 too. Neither was measured.
+
+| `BenchmarkRename`, µs for the plan and the serial stage (noisy, 4 cores, run alternately) | 1 | 2 | 3 |
+|---|---|---|---|
+| Rules 7 | 5.8 | 5.2 | 5.5 |
+| Rules 8 | 5.7 | 7.0 | 6.2 |
+
+Both rows are of the new code, while the table of arrivals grows to its full size. The noise is as large as the difference. The gate was not run again.
+
+### Removed links, again
+
+A new link by number after each removal (RN2) needed no change: 4,000 such pairs pass 388,000 deletions, under 50 for each search, since the worker's gaps survive links that are made beyond them.
+
+I expected the same of a reach, and was wrong. It passes one run of deletions in each parent, and an owner kept only 96 gaps. With more runs than that, the gap that was used longest ago was always the one that the next write wanted.
+
+| 5 holds and 5 releases of a file with 200 parents, and 300 removed links in each | Deletions passed |
+|---|---|
+| 96 gaps for each owner | 1,152,000 |
+| 512 more, once a file's backlinks have more separate runs than that | 118,000 |
+
+Giving every owner that many would have made each write into a surveyed directory look through six times as many, and let 1,024 owners take hundreds of megabytes. So only the latest 16 files that needed them have them.
+With more such files in turn, each is walked again until the store has been reorganised. A run of under 128 deletions is still stepped over each time.
