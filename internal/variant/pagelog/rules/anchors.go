@@ -61,9 +61,6 @@ func (r *raising) add(d *directory, mode meta.RetainMode, second uint64) {
 
 // protectWay is for Pin and Rename, since an override may move an inode with its retention, or with those beneath it.
 func (w *writer) protectWay(n *node, along way) {
-	if w.isVersion5() {
-		return
-	}
 	w.anchorWay(n, along)
 	if n.anchor.governance > secondOf(w.now) {
 		w.anchorUntil(meta.Governance, n.anchor.governance, along)

@@ -9,7 +9,7 @@ import (
 	"ledgerline/meta"
 )
 
-// checkAll is the second pass. It changes nothing, and leaves out the last table of §6, which is about effects.
+// checkAll is the second pass. It changes nothing, and leaves out what §6 says of retry units and of effects.
 func (w *writer) checkAll() {
 	r := &w.run
 	for i := range r.calls {
@@ -32,23 +32,19 @@ func (w *writer) checkAll() {
 func (w *writer) admit(i int) (admission, meta.Code) {
 	r := &w.run
 	c := &r.calls[i]
-	r.overloaded[i] = false
 	if !isInSession(c) {
 		return admitted, meta.OK
 	}
 	refusal := refuseSession(r.sessions[i], c)
 	if refusal == meta.OK && r.retryKeys[i] != "" {
 		kept := readRetry(r.retries[i])
-		if kept.id == c.ID && w.continues(c, kept.reply) {
+		if kept.id == c.ID && continues(c, kept.reply) {
 			return continuing, meta.OK
 		}
 		if kept.id == c.ID {
 			return repeated, meta.OK
 		}
-		r.overloaded[i] = r.retries[i] == "" && r.allowances[i].outOf(retryQuota) || r.allowances[i].overdrawn
-		refusal = cmp.Or(
-			refuse(kept.id > c.ID || c.ID <= r.sessions[i].floor, meta.StaleRequest),
-			refuse(r.overloaded[i] && !(w.isVersion7() && keepsOrGivesUp(c)), meta.Overloaded))
+		refusal = refuse(kept.id > c.ID || c.ID <= r.sessions[i].floor, meta.StaleRequest)
 	}
 	if refusal != meta.OK {
 		return turnedAway, refusal
@@ -57,13 +53,8 @@ func (w *writer) admit(i int) (admission, meta.Code) {
 }
 
 // continues reports whether a write is the step that the reply kept for its ID asks for (§6).
-func (m *moment) continues(c *meta.Call, reply string) bool {
-	return m.isFurtherUnhold(c) && strings.HasSuffix(reply, string(appendNumber([]byte{tagMore}, tagCursor, c.Cursor)))
-}
-
-// keepsOrGivesUp reports whether a write does no more than that to what its session holds.
-func keepsOrGivesUp(c *meta.Call) bool {
-	return c.Op == meta.OpRenew || c.Op == meta.OpRelease || c.Op == meta.OpClose && c.Flags&meta.AndSet == 0
+func continues(c *meta.Call, reply string) bool {
+	return isFurtherUnhold(c) && strings.HasSuffix(reply, string(appendNumber([]byte{tagMore}, tagCursor, c.Cursor)))
 }
 
 func isFenced(c *meta.Call) bool {
@@ -159,7 +150,7 @@ func (w *writer) checkMake(c *meta.Call, at *found, a *allowance) meta.Code {
 		guarded,
 		refuse(c.Op == meta.OpMknod && isDevice(c.Type) && c.Caller.UID != 0, meta.NotPermitted),
 		refuse(opens && (a.outOf(handleQuota) || c.LeaseMode != 0 && a.outOf(leaseQuota)), meta.NoSpace),
-		w.refuseDefault(at.way.last().inherited()))
+		refuseDefault(at.way.last().inherited()))
 }
 
 func (w *writer) checkLink(c *meta.Call, f, to *found) meta.Code {
@@ -167,9 +158,7 @@ func (w *writer) checkLink(c *meta.Call, f, to *found) meta.Code {
 		return to.refusal
 	}
 	heeded := *c
-	if !w.isVersion5() {
-		heeded.Flags &^= meta.Override
-	}
+	heeded.Flags &^= meta.Override
 	return cmp.Or(
 		refuse(to.exists(), meta.Exists),
 		refuseEntry(c, to),
@@ -180,9 +169,7 @@ func (w *writer) checkLink(c *meta.Call, f, to *found) meta.Code {
 		refuse(f.nlink() >= meta.MaxLinks, meta.TooManyLinks),
 		w.refuseChange(&heeded, f),
 		refuse(!f.ownedBy(&c.Caller.User), meta.NotPermitted),
-		w.refuseDefault(to.way.last().inherited()),
-		// Only version 5 comes this far with a default.
-		refuse(f.kind == meta.TypeFile && entersDefault(f, to) && f.inherited.isWeakerThan(to.way.last().inherited()), meta.CrossVolume))
+		refuseDefault(to.way.last().inherited()))
 }
 
 // isForward is for an inode that has a place (§8).
@@ -198,7 +185,7 @@ func (w *writer) refuseTaking(c *meta.Call, f *found) meta.Code {
 		refuseEntry(c, f),
 		refuse(parent.mode&sticky != 0 && !parent.ownedBy(user) && !f.ownedBy(user), meta.NotPermitted),
 		refuse((w.isVolume(f) || f.isForward()) && !isOperator(&c.Caller), meta.NotPermitted),
-		refuse(c.Cursor != 0 && f.version >= c.Cursor && f.isForward() && w.isVersion7(), meta.VersionMismatch))
+		refuse(c.Cursor != 0 && f.version >= c.Cursor && f.isForward(), meta.VersionMismatch))
 }
 
 // refuseKind is for an entry that is removed by something that wants a directory there, or does not.
@@ -216,7 +203,7 @@ func (w *writer) checkRemove(c *meta.Call, f *found) meta.Code {
 	return cmp.Or(guard(c, &f.node), w.refuseTaking(c, f), w.refuseRemoval(c, f), refuseKind(f, c.Op == meta.OpRmdir), w.refuseOpen(c, f))
 }
 
-// refuseOpen is for the place whose entry a write may take only if it has no writer.
+// refuseOpen is for the inode that a write may take from its place, or open, only if it has no writer.
 func (w *writer) refuseOpen(c *meta.Call, f *found) meta.Code {
 	return refuse(c.Flags&meta.IfClosed != 0 && f.exists() && w.hasWriter(f.inode), meta.Conflict)
 }
@@ -229,7 +216,8 @@ func (w *writer) checkRename(c *meta.Call, from, to *found) meta.Code {
 		guard(c, &from.node),
 		guardTarget(c, &to.node),
 		refuse(to.exists() && c.Flags&meta.NoReplace != 0, meta.Exists),
-		refuse(!to.exists() && exchanges, meta.NotFound))
+		refuse(!to.exists() && exchanges, meta.NotFound),
+		refuseNaming(c, from, to))
 	if refusal != meta.OK || from.inode == to.inode {
 		return refusal
 	}
@@ -241,7 +229,7 @@ func (w *writer) checkRename(c *meta.Call, from, to *found) meta.Code {
 	encloses := to.isDirectory() && from.way.has(to.inode)
 	fromVault, _ := from.way.vault()
 	toVault, _ := to.way.vault()
-	return cmp.Or(
+	refusal = cmp.Or(
 		refuse(from.isDirectory() && to.way.has(from.inode), meta.Invalid),
 		refuse(encloses && exchanges, meta.Invalid),
 		refuse(encloses, meta.NotEmpty),
@@ -254,6 +242,25 @@ func (w *writer) checkRename(c *meta.Call, from, to *found) meta.Code {
 		refuse(carries(func(*found) bool { return fromVault != 0 }), meta.CrossVolume),
 		refuse((entersDefault(from, to) || exchanges && entersDefault(to, from)), meta.CrossVolume),
 		w.refuseOpen(c, to))
+	if refusal != meta.OK || c.Flags&meta.AndRetain == 0 {
+		return refusal
+	}
+	return w.refuseRetention(c, from)
+}
+
+// namingFlags make a Rename say that a file is whole, or lock it.
+const namingFlags = meta.Whole | meta.AndRetain | meta.AndHold
+
+func refuseNaming(c *meta.Call, from, to *found) meta.Code {
+	if c.Flags&namingFlags == 0 {
+		return meta.OK
+	}
+	differs := from.kind == meta.TypeFile && (c.Size != from.size || digestOf(&c.Digest) != from.digest)
+	return cmp.Or(
+		refuse(from.inode == to.inode || from.isDirectory() || from.nlink() > 1, meta.Invalid),
+		refuse(c.Flags&(meta.Whole|meta.AndRetain) != 0 && !from.ownedBy(&c.Caller.User), meta.NotPermitted),
+		refuse(c.Flags&meta.AndHold != 0 && !isOperator(&c.Caller), meta.NotPermitted),
+		refuse(c.Flags&meta.Whole != 0 && differs, meta.VersionMismatch))
 }
 
 func (w *writer) refuseTarget(c *meta.Call, from, to *found) meta.Code {
@@ -275,10 +282,12 @@ func (w *writer) checkSetAttr(c *meta.Call, f *found) meta.Code {
 	rewrites := given(meta.SetContent | meta.SetSize)
 	owns := f.ownedBy(user)
 	writable := f.allow(user, mayWrite) || f.access&meta.Write != 0
-	datesContents := given(meta.SetContent) && !w.isVersion5()
+	datesContents := given(meta.SetContent)
+	reclassifies := w.reclassifies(c, f)
 	beliesDigest := given(meta.SetSize) && !given(meta.SetContent) && f.digest != "" && c.Size != 0 && c.Size != f.size
 	return cmp.Or(
-		w.refuseChange(c, f),
+		refuse(!reclassifies, w.refuseChange(c, f)),
+		refuse(reclassifies && given(meta.SetMode) && c.Mode&^f.mode&(setUID|setGID) != 0, meta.NotPermitted),
 		refuse(rewrites && f.isDirectory(), meta.IsDirectory),
 		refuse(rewrites && f.kind != meta.TypeFile, meta.Invalid),
 		refuse(rewrites && !writable, meta.AccessDenied),
@@ -289,18 +298,18 @@ func (w *writer) checkSetAttr(c *meta.Call, f *found) meta.Code {
 		refuse(given(meta.SetMode) && f.kind == meta.TypeSymlink, meta.Invalid),
 		refuse((given(meta.SetAtime) || given(meta.SetMtime) && !datesContents) && !owns, meta.NotPermitted),
 		refuse(given(meta.SetAtimeNow|meta.SetMtimeNow) && !owns && !writable, meta.AccessDenied),
-		refuse(rewrites, w.refuseDefault(w.defaultOf(&f.node))))
+		refuse(rewrites, refuseDefault(f.unappliedDefault())))
 }
 
 // storeXattr is an xattr that no lock on the root keeps from operators (§8).
 const storeXattr = "system.ledgerline.store"
 
 // writesSetting reports whether a write is a write of a setting (§8).
-func (m *moment) writesSetting(c *meta.Call, f *found) bool {
+func writesSetting(c *meta.Call, f *found) bool {
 	if f.inode != meta.Root || c.Op != meta.OpSetXattr && c.Op != meta.OpRemoveXattr || !isOperator(&c.Caller) {
 		return false
 	}
-	return c.Name == storeXattr || c.Name == meta.HomesXattr && !m.isVersion5() || strings.HasPrefix(c.Name, meta.OwnXattrPrefix) && m.isVersion7()
+	return c.Name == storeXattr || c.Name == meta.HomesXattr || strings.HasPrefix(c.Name, meta.OwnXattrPrefix)
 }
 
 func (w *writer) checkXattr(c *meta.Call, f *found) meta.Code {
@@ -310,7 +319,7 @@ func (w *writer) checkXattr(c *meta.Call, f *found) meta.Code {
 	removes := c.Op == meta.OpRemoveXattr
 	reserved := f.kind == meta.TypeSymlink && !f.ownedBy(&c.Caller.User) || meta.IsPrivilegedXattr(c.Name) && c.Caller.UID != 0
 	return cmp.Or(
-		refuse(!w.writesSetting(c, f) && w.refuseChange(c, f) != meta.OK, meta.Retained),
+		refuse(!writesSetting(c, f) && w.refuseChange(c, f) != meta.OK, meta.Retained),
 		refuse(reserved, meta.NotPermitted),
 		refuse(f.isDirectory() && f.mode&sticky != 0 && !f.ownedBy(&c.Caller.User), meta.NotPermitted),
 		refuse(!f.allow(&c.Caller.User, mayWrite), meta.AccessDenied),
@@ -324,43 +333,60 @@ func (w *writer) checkRetain(c *meta.Call, f *found) meta.Code {
 		return meta.NotPermitted
 	}
 	if c.Flags&meta.Default != 0 {
-		return w.checkDefault(c, f)
+		return cmp.Or(
+			refuse(c.RetainMode != 0 || f.isVault() || f.membership != outside, meta.Invalid),
+			refuse(f.inherited.mode != 0 && !isOperator(&c.Caller), meta.NotPermitted))
 	}
-	old := w.dueRetention(f)
+	refusal := cmp.Or(
+		refuse(f.isVault() || f.isDirectory() && f.membership != outside, meta.Invalid),
+		w.refuseRetention(c, f))
+	if refusal != meta.OK || c.RetainMode == 0 {
+		return refusal
+	}
+	return w.checkReach(c, f)
+}
+
+// refuseRetention is the rows that a Retain without Default shares with a Rename that retains.
+func (w *writer) refuseRetention(c *meta.Call, f *found) meta.Code {
+	old := w.oldRetention(f)
 	_, v := f.way.vault()
 	tooLong := c.Until > later(w.now, w.globals.longestTermSeconds+v.periodSeconds)
 	return cmp.Or(
-		refuse(f.isVault() || f.isDirectory() && f.membership != outside, meta.Invalid),
 		refuse(w.isInForce(c, old) && (c.RetainMode < old.mode || c.Until < old.until), meta.Retained),
-		refuse(c.RetainMode != 0 && c.Until <= w.now && !w.isVersion5(), meta.Invalid),
+		refuse(c.RetainMode != 0 && c.Until <= w.now, meta.Invalid),
 		refuse(tooLong && !isOperator(&c.Caller), meta.NotPermitted))
-}
-
-// checkDefault is for an owner's Retain that clears a default, or under version 5 sets one.
-func (w *writer) checkDefault(c *meta.Call, f *found) meta.Code {
-	ofVault := f.isVault() || f.membership != outside
-	if !w.isVersion5() {
-		return cmp.Or(
-			refuse(c.RetainMode != 0 || ofVault, meta.Invalid),
-			refuse(f.inherited.mode != 0 && !isOperator(&c.Caller), meta.NotPermitted))
-	}
-	needsOperator := c.Period > w.globals.longestTermSeconds || term{c.RetainMode, c.Period}.isWeakerThan(f.inherited)
-	return cmp.Or(
-		refuse(!f.isDirectory(), meta.NotDirectory),
-		refuse(ofVault, meta.Invalid),
-		refuse(needsOperator && !isOperator(&c.Caller), meta.NotPermitted))
 }
 
 func (w *writer) checkHold(c *meta.Call, f *found) meta.Code {
 	_, has := f.holds.find(c.Name, holdWidth)
 	adds := c.Op == meta.OpHold
-	meansAnother := c.Cursor != 0 && c.Cursor != f.unholdCursor() && !w.isVersion5()
-	return cmp.Or(
+	meansAnother := c.Cursor != 0 && c.Cursor != f.unholdCursor()
+	refusal := cmp.Or(
 		refuse(!isOperator(&c.Caller), meta.NotPermitted),
 		refuse(adds && has, meta.Exists),
 		refuse(adds && f.holds.count() >= meta.MaxHolds, meta.NoSpace),
-		refuse(!adds && !has && !w.isFurtherUnhold(c), meta.NotFound),
+		refuse(!adds && !has && !isFurtherUnhold(c), meta.NotFound),
 		refuse(!adds && has && meansAnother, meta.VersionMismatch))
+	if refusal != meta.OK || !adds && !has {
+		return refusal
+	}
+	return w.checkReach(c, f)
+}
+
+// checkReach leaves the reach with the subject, for the effects.
+func (w *writer) checkReach(c *meta.Call, f *found) meta.Code {
+	if f.links <= 1 {
+		return meta.OK
+	}
+	if !w.isVersion8() {
+		f.reach = &reach{tooWide: true}
+		return meta.OK
+	}
+	f.reach = w.countReach(f.inode, spreadLimit(c))
+	accepted := c.Op == meta.OpUnhold || c.Flags&meta.Stepwise != 0 && isOperator(&c.Caller)
+	return cmp.Or(
+		refuse(f.reach.tooWide && isLight(c), meta.NeedsHeavy),
+		refuse(f.reach.tooWide && !accepted, meta.TooManyLinks))
 }
 
 func (w *writer) checkMakeVault(c *meta.Call, f *found) meta.Code {
@@ -381,6 +407,9 @@ func (w *writer) checkOpen(c *meta.Call, f *found, a *allowance) meta.Code {
 	if writes {
 		refusal = cmp.Or(refusal, refuse(f.isDirectory(), meta.IsDirectory), w.refuseChange(c, f))
 	}
+	if writes && f.membership != outside && w.isVersion8() {
+		refusal = cmp.Or(refusal, w.refuseOpen(c, f))
+	}
 	refusal = cmp.Or(refusal, refuse(a.outOf(handleQuota), meta.NoSpace))
 	if refusal != meta.OK || c.LeaseMode == 0 {
 		return refusal
@@ -398,7 +427,7 @@ func (w *writer) checkAcquire(c *meta.Call, f *found, a *allowance) meta.Code {
 	} else if c.Space == meta.Fcntl {
 		enough = meta.Write
 	}
-	exempt := enough == meta.Read && w.isOpenToLocks(f)
+	exempt := enough == meta.Read && f.isOpenToLocks()
 	conflicting, count := w.conflictingLock(c, f.inode)
 	return cmp.Or(
 		refuse(f.access&enough == 0 && !exempt, meta.AccessDenied),
@@ -409,7 +438,7 @@ func (w *writer) checkAcquire(c *meta.Call, f *found, a *allowance) meta.Code {
 // crowdsLocks reports whether a mere reader would take a lock that is kept for others (§9), of an inode that has so many.
 func (w *writer) crowdsLocks(c *meta.Call, f *found, count int) bool {
 	allowed := meta.NameLocks
-	if count >= meta.CrowdLocks && w.isVersion7() {
+	if count >= meta.CrowdLocks {
 		allowed = meta.FewLocks
 	}
 	switch {

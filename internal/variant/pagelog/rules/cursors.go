@@ -45,15 +45,15 @@ func (w *watch) sequenceOf(cursor uint64) (sequence uint64, ok bool) {
 }
 
 // jumpPast keeps the next event from a cursor that a round which was lost before the leap may have given out.
-// It keeps at most so many older numberings, of those that still name a sequence.
-func (w *watch) jumpPast(leap, mostOlder uint64) {
+// It keeps at most OlderStretches older numberings, of those that still name a sequence.
+func (w *watch) jumpPast(leap uint64) {
 	lowest := w.slot*meta.SlotCursors + 4*leap
-	if w.slot == 0 || w.cursorOf(w.next) >= lowest {
+	if w.cursorOf(w.next) >= lowest {
 		return
 	}
 	var naming []numbering
 	for n, end := range w.numberings {
-		if end >= w.first && uint64(len(naming)) <= mostOlder {
+		if end >= w.first && len(naming) <= meta.OlderStretches {
 			naming = append(naming, n)
 		}
 	}
@@ -64,34 +64,9 @@ func (w *watch) jumpPast(leap, mostOlder uint64) {
 type slotSet [meta.MaxWatches]bool
 
 func (s *slotSet) set(slot uint64, taken bool) {
-	if slot != 0 && slot <= uint64(len(s)) {
+	if slot-1 < uint64(len(s)) {
 		s[slot-1] = taken
 	}
 }
 
 func (s *slotSet) lowestFree() uint64 { return uint64(slices.Index(s[:], false) + 1) }
-
-func (w *writer) giveSlot(feed *watch, slot uint64) {
-	feed.slot = slot
-	feed.current = numbering{feed.next, slot * meta.SlotCursors}
-	w.slots.set(slot, true)
-}
-
-// giveSlots converts the watch records of version 5 (§3). Either all are such, or none is.
-func (w *writer) giveSlots() {
-	w.slotsGiven = true
-	if len(w.watched) == 0 || readWatch(w.first(startOf(watches), endOf(watches)).Value).slot != 0 {
-		return
-	}
-	var slot uint64
-	for _, record := range w.collect(nil, startOf(watches), endOf(watches), len(w.watched)*int(classCount)) {
-		feed := readWatch(record.Value)
-		if feed.feed < w.globals.leap {
-			w.endFeed(feedIn(record.Key))
-			continue
-		}
-		slot++
-		w.giveSlot(&feed, slot)
-		w.set(record.Key, record.Value, encode(&w.scribe, feed))
-	}
-}

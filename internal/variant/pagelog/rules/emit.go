@@ -15,7 +15,10 @@ import (
 // emitAll is the third pass. It has each write's effects, and appends and keeps its reply.
 func (w *writer) emitAll(out *variant.Results) {
 	r := &w.run
+	r.freeing = r.freeing[:0]
 	for i := range r.calls {
+		w.consult(r.notes[i])
+		w.findRetryRoom(i)
 		start := len(out.Replies)
 		refusal := r.refusals[i]
 		if r.admissions[i] == repeated {
@@ -33,31 +36,10 @@ func (w *writer) emitAll(out *variant.Results) {
 	}
 }
 
-// keepsAnswer reports whether a write leaves a retry record (§6).
-func (r *run) keepsAnswer(i int, answer meta.Code) bool {
-	switch {
-	case r.admissions[i] == continuing:
-		return answer == meta.OK
-	case r.admissions[i] != admitted || r.retryKeys[i] == "":
-		return false
-	case r.overloaded[i]:
-		return answer == meta.OK && r.calls[i].Op != meta.OpRenew
-	}
-	return answer != meta.NeedsHeavy && answer != meta.PlaceNeeded && answer != meta.Cached
-}
-
-func (w *writer) keepReply(i int, reply string) {
-	r := &w.run
-	record := encode(&w.scribe, retry{r.calls[i].ID, w.leaseTime, reply})
-	w.set(r.retryKeys[i], r.retries[i], record)
-	w.census.count(r.calls[i].Caller.Name, retryQuota, retryUnits(record)-retryUnits(r.retries[i]))
-}
-
 // attempt is emit with what cache leases add to any write.
 func (w *writer) attempt(dst []byte, i int) ([]byte, meta.Code) {
 	r := &w.run
 	c := &r.calls[i]
-	w.consult(r.notes[i])
 	w.post.reset()
 	w.raising.reset()
 	w.findBlocking(c, &r.subjects[i], &r.targets[i])
@@ -114,7 +96,7 @@ func (w *writer) emit(dst []byte, i int) ([]byte, meta.Code) {
 		w.census.addSession(number, opened.name)
 		dst = appendNumber(dst, tagSession, number)
 	case meta.OpKeepAlive:
-		w.amendSession(c.Session, func(s *session) { s.deadline = max(bit(s.deadline, !w.isVersion5()), w.deadlineFor(s.ttlMillis)) })
+		w.amendSession(c.Session, func(s *session) { s.deadline = max(s.deadline, w.deadlineFor(s.ttlMillis)) })
 	case meta.OpCloseSession:
 		w.endSession(c.Session)
 	case meta.OpNonce:
@@ -151,7 +133,7 @@ func (w *writer) settle(c *meta.Call, t toll, destroyedXattrs uint64) meta.Code 
 	}
 	if len(w.caching.blocking) > 0 {
 		a := readAccount(w.value(w.key(accounts, t.account)))
-		return cmp.Or(refuse(!w.affords(a, t), meta.NoSpace), meta.Cached)
+		return cmp.Or(refuse(!a.affords(t), meta.NoSpace), meta.Cached)
 	}
 	paid := w.pay(t)
 	if !paid {
@@ -174,9 +156,6 @@ func (w *writer) emitMake(dst []byte, i int) ([]byte, meta.Code) {
 	f := &w.run.subjects[i]
 	number := w.run.number(i)
 	f.node = w.newborn(c, f.way, f.place.name, number)
-	if c.Op == meta.OpCreate {
-		w.seal(c, &f.node, f.way, meta.Access(bit(uint64(c.Access), c.Flags&meta.AndOpen != 0)))
-	}
 	w.announce(c, meta.EventCreated, &f.node, f)
 	account := w.accountAt(f.way)
 	refusal := w.settle(c, toll{account: account, files: 1, addedBytes: f.charge(), lacksRoom: w.lacksRoom(c, c.Caller.UID, account)}, 0)
@@ -193,11 +172,6 @@ func (w *writer) emitMake(dst []byte, i int) ([]byte, meta.Code) {
 }
 
 func (w *writer) emitLink(dst []byte, c *meta.Call, f, to *found, number uint64) ([]byte, meta.Code) {
-	if w.isVersion5() && f.inherited.mode != 0 && (!f.anchor.draft || entersDefault(f, to)) {
-		f.startDefault(w.now, true)
-		w.anchorWay(&f.node, f.way)
-		w.anchorWay(&f.node, to.way)
-	}
 	w.announce(c, meta.EventCreated, &f.node, to)
 	account := w.accountAt(to.way)
 	refusal := w.settle(c, toll{account: account, files: 1, lacksRoom: w.lacksRoom(c, c.Caller.UID, account)}, 0)
@@ -217,6 +191,7 @@ func (w *writer) emitLink(dst []byte, c *meta.Call, f, to *found, number uint64)
 	w.save(f)
 	to.node = f.node
 	w.attach(to)
+	w.recordArrival(f.inode, to.place.directory)
 	w.grow(to.way.last(), growth{entries: 1}, number)
 	return w.appendAttr(dst, c, f), meta.OK
 }
@@ -242,6 +217,9 @@ func (w *writer) emitRename(c *meta.Call, from, to *found, number uint64) meta.C
 	}
 	w.announce(c, meta.EventMovedFrom, &from.node, from)
 	w.announce(c, meta.EventMovedTo, &from.node, to)
+	if c.Flags&namingFlags != 0 {
+		from.node = w.namedNode(c, from, number)
+	}
 	w.protectWay(&from.node, to.way)
 	if exchanges {
 		w.announce(c, meta.EventMovedFrom, &to.node, to)
@@ -260,12 +238,15 @@ func (w *writer) emitRename(c *meta.Call, from, to *found, number uint64) meta.C
 	}
 
 	source, target := from.place, to.place
-	if source.directory != target.directory {
-		w.recordMove(&from.node)
-		if exchanges {
-			w.recordMove(&to.node)
-		}
+	w.noteMoving(&from.node, source, target)
+	if exchanges {
+		w.noteMoving(&to.node, target, source)
 	}
+	// A file that was fixed or held before could not have moved.
+	if from.membership == fixed {
+		w.fixWay(to.way)
+	}
+	w.beginPins(&from.node, to.way)
 	sourceGrowth, targetGrowth := growthBy(&from.node, -1), growthBy(&from.node, 1)
 	w.detach(from)
 	if replaces {
@@ -284,6 +265,33 @@ func (w *writer) emitRename(c *meta.Call, from, to *found, number uint64) meta.C
 	return meta.OK
 }
 
+// namedNode returns the node of a Rename's source as the naming flags leave it, but for its stamp and pins.
+func (w *writer) namedNode(c *meta.Call, from *found, number uint64) node {
+	n := from.node
+	if c.Flags&meta.Whole != 0 && n.membership != outside {
+		n.membership = closed
+	}
+	if c.Flags&meta.AndRetain != 0 {
+		w.retain(c, from, &n)
+	}
+	if c.Flags&meta.AndHold != 0 {
+		w.hold(c, from, &n, number)
+	}
+	return n
+}
+
+// noteMoving lists an inode that moves, and dates the opening of a directory that gets another parent.
+func (w *writer) noteMoving(n *node, from, to place) {
+	w.recordArrival(n.inode, to.directory)
+	if !n.isDirectory() || from.directory == to.directory {
+		return
+	}
+	w.recordMove(n.inode)
+	if w.isVersion8() {
+		n.opened = w.now
+	}
+}
+
 // move stamps an inode that has been detached, and attaches it at another place.
 func (w *writer) move(f *found, to place, number uint64) {
 	f.place = to
@@ -297,8 +305,9 @@ func (w *writer) move(f *found, to place, number uint64) {
 // emitChange is for the writes that announce a change of their subject. The last handle of an orphan may be about to close.
 func (w *writer) emitChange(dst []byte, c *meta.Call, f *found, number uint64, destroys bool) ([]byte, meta.Code) {
 	if c.Op == meta.OpSetAttr && c.Set == 0 {
-		if abandons(c, &f.node, f.access) {
-			f.membership = abandoned
+		declared := w.declaredState(c, &f.node, f.access)
+		if declared != f.membership {
+			f.membership = declared
 			w.save(f)
 		}
 		return w.appendAttr(dst, c, f), meta.OK
@@ -306,10 +315,10 @@ func (w *writer) emitChange(dst []byte, c *meta.Call, f *found, number uint64, d
 	changed := w.changedNode(c, f, number)
 	var t toll
 	if destroys || changed.charge() != f.charge() {
-		t = toll{account: w.accountOf(f), addedBytes: bit(changed.charge(), !destroys), removedBytes: f.charge(), unlimited: w.isVersion7() && w.writesSetting(c, f)}
+		t = toll{account: w.accountOf(f), addedBytes: bit(changed.charge(), !destroys), removedBytes: f.charge(), unlimited: writesSetting(c, f)}
 	}
-	overwrites := w.overwrites(c, f, &changed)
-	if overwrites {
+	discards := overwrites(c, f, &changed)
+	if discards {
 		t.lacksRoom = w.lacksRoom(c, c.Caller.UID, w.accountOf(f))
 	} else if setsLargeXattr(c, &changed) {
 		t.lacksRoom = w.lacksRoom(c, f.uid, w.accountOf(f))
@@ -332,7 +341,7 @@ func (w *writer) emitChange(dst []byte, c *meta.Call, f *found, number uint64, d
 	case changed.membership == fixed && f.membership != fixed:
 		w.fixWay(f.way)
 	}
-	if overwrites {
+	if discards {
 		w.discardContents(c, f, &changed)
 	}
 	if changed.uid != f.uid || changed.footprint() != f.footprint() {
@@ -341,10 +350,11 @@ func (w *writer) emitChange(dst []byte, c *meta.Call, f *found, number uint64, d
 	}
 	f.node = changed
 	if c.Op == meta.OpHold {
-		w.beginPins(f)
+		w.beginPins(&f.node, f.way)
+		w.pinReach(f)
 	}
 	if f.holds == "" && f.anchor.firstPinned != 0 {
-		w.unpinFirst(f)
+		w.unpinAll(f)
 	}
 	w.save(f)
 	return w.appendAttr(dst, c, f), meta.OK
@@ -353,37 +363,33 @@ func (w *writer) emitChange(dst []byte, c *meta.Call, f *found, number uint64, d
 // changedNode returns the subject's node as a write leaves it, and notes the anchors that this would raise.
 func (w *writer) changedNode(c *meta.Call, f *found, number uint64) node {
 	n := f.node
-	fixes := c.Op == meta.OpHold || c.Op == meta.OpRetain
-	if fixes && n.membership != outside {
-		n.retention = w.dueRetention(f)
-		n.membership = fixed
-	}
 	switch c.Op {
 	case meta.OpSetAttr, meta.OpClose:
-		n.setAttributes(c, w.now)
-		w.seal(c, &n, f.way, f.access)
-		if w.fillsUnderHold(f, &n) {
+		if w.reclassifies(c, f) {
+			w.fix(f, &n)
+			n.reclassify(c)
+			break
+		}
+		w.setAttributes(c, &n)
+		if fillsUnderHold(f, &n) {
 			n.filled = number
 		}
-		if c.Set&meta.SetContent != 0 && w.isVersion7() && abandons(c, &n, f.access) {
-			n.membership = abandoned
-		}
+		n.membership = w.declaredState(c, &n, f.access)
 	case meta.OpSetXattr, meta.OpRemoveXattr:
 		w.changeXattr(c, &n)
 	case meta.OpRetain:
-		n.endDraft()
-		switch {
-		case c.Flags&meta.Default == 0:
-			n.retention = retention{c.RetainMode, c.Until}
-			w.anchorWay(&n, f.way)
-		case w.isVersion5():
-			n.inherited = term{c.RetainMode, c.Period}
-		default:
+		if c.Flags&meta.Default != 0 {
+			n.endDraft()
 			n.inherited = term{}
+			break
+		}
+		w.retain(c, f, &n)
+		w.anchorWay(&n, f.way)
+		for _, into := range f.reach.ways() {
+			w.anchorWay(&n, into)
 		}
 	case meta.OpHold:
-		n.holds = w.edited(n.holds, holdWidth, c.Name, c.Name)
-		n.holdNumber = number
+		w.hold(c, f, &n, number)
 	case meta.OpUnhold:
 		n.holds = w.edited(n.holds, holdWidth, c.Name)
 	case meta.OpMakeVault:
@@ -471,7 +477,7 @@ func (w *writer) emitOpen(dst []byte, i int) []byte {
 	if c.Access&meta.Write != 0 && f.membership != outside {
 		h.access |= depositing
 	}
-	if c.Op == meta.OpCreate && w.isVersion7() {
+	if c.Op == meta.OpCreate {
 		h.access |= creating
 	}
 	if !f.isDirectory() && !f.isOrphan() {
@@ -503,7 +509,7 @@ func (w *writer) grant(dst []byte, i int, l lease) []byte {
 func (w *writer) prolongSession(i int, l lease) {
 	endsWithSession := l.space != 0 && w.run.calls[i].TTL == meta.MaxTTLMillis
 	// Deadlines only rise within a run, so one that was late enough at its start spares a lookup.
-	if w.isVersion5() || endsWithSession || w.run.sessions[i].deadline >= l.deadline {
+	if endsWithSession || w.run.sessions[i].deadline >= l.deadline {
 		return
 	}
 	w.amendSession(l.session, func(s *session) { s.deadline = max(s.deadline, l.deadline) })
@@ -545,11 +551,11 @@ func (w *writer) emitWatch(dst []byte, c *meta.Call, f *found, number uint64) []
 	}
 	if !has {
 		feed = watch{feed: number, first: 4 * number, next: 4 * number, name: c.Caller.Name, user: c.Caller.User}
-		if !w.isVersion5() {
-			// The feed that this one replaces still has its slot.
-			w.giveSlot(&feed, w.slots.lowestFree())
-			feed.former = feed.current
-		}
+		// The feed that this one replaces still has its slot.
+		feed.slot = w.slots.lowestFree()
+		feed.current = numbering{feed.next, feed.slot * meta.SlotCursors}
+		feed.former = feed.current
+		w.slots.set(feed.slot, true)
 		w.endFeed(id)
 		w.set(w.watchKey(id), "", encode(&w.scribe, feed))
 		w.noteWatch(id)
@@ -562,7 +568,7 @@ func (w *writer) emitUnwatch(c *meta.Call, f *found) {
 	endsBoth := isOperator(&c.Caller) && c.Flags&meta.Override != 0
 	for k := range classCount {
 		id := feedID{f.inode, k}
-		spared := k == superuserClass && c.Caller.GID == meta.NoGroup && w.isVersion7() && !w.isProvisional(id)
+		spared := k == superuserClass && c.Caller.GID == meta.NoGroup && !w.isProvisional(id)
 		if (endsBoth || k == classOf(c)) && !spared {
 			w.endFeed(id)
 		}
@@ -595,7 +601,7 @@ func (w *writer) emitSetting(c *meta.Call, f *found) {
 		}
 		w.set(key, w.value(key), count)
 	case meta.OpSetGauge:
-		w.moveGauge(uint64(c.Mode), c.At, int64(c.Size)-w.tally(uint64(c.Mode), c.At).figure)
+		w.setGauge(uint64(c.Mode), c.At, int64(c.Size))
 	case meta.OpSetLongestTerm:
 		w.globals.longestTermSeconds = c.Period
 	}

@@ -45,11 +45,9 @@ func (r *reader) callersFeed(c *meta.Call, directory uint64) (watch, bool) {
 	return feed, record != "" && feed.user.UID == c.Caller.UID
 }
 
-func (m *moment) isStale(feed *watch) bool { return feed.feed < m.staleBelow }
-
 // isProvisional reports whether a feed is one that a tool needs only for a while (§12).
 func (r *reader) isProvisional(id feedID) bool {
-	return id.class == superuserClass && r.isVersion7() && readWatch(r.watchRecord(id)).user.GID == meta.NoGroup
+	return id.class == superuserClass && readWatch(r.watchRecord(id)).user.GID == meta.NoGroup
 }
 
 // isForeign reports whether the caller's feed was made with other groups than the caller has now (§12).
@@ -62,10 +60,10 @@ func hasGroupsOf(u, other *meta.User) bool {
 	return inGroup(u, other.GID) && !slices.ContainsFunc(other.Groups, func(gid uint32) bool { return !inGroup(u, gid) })
 }
 
-// soundFeed is callersFeed for Watch, which replaces one that is stale or foreign.
+// soundFeed is callersFeed for Watch, which replaces one that is foreign.
 func (r *reader) soundFeed(c *meta.Call, directory uint64) (watch, bool) {
 	feed, ok := r.callersFeed(c, directory)
-	return feed, ok && !r.isStale(&feed) && !isForeign(c, &feed)
+	return feed, ok && !isForeign(c, &feed)
 }
 
 // classSet has a bit for each class of which a directory has a feed.
@@ -158,19 +156,27 @@ func (w *writer) eventBody(c *meta.Call, kind meta.EventKind, about *node) strin
 	case meta.OpRetain, meta.OpMakeVault:
 		b.detail = uint64(c.RetainMode)
 		b.term = int64(c.Period)
+	case meta.OpRename:
+		if c.Flags&meta.AndRetain != 0 {
+			b.detail = uint64(c.RetainMode)
+			b.term = c.Until
+		}
+		if c.Flags&meta.AndHold != 0 {
+			b.text = c.Name
+		}
 	}
 	if c.Op == meta.OpRetain && c.Flags&meta.Default == 0 {
 		b.term = c.Until
 	}
 	mayCarryLinks := kind == meta.EventMovedFrom && about.isDirectory()
-	if w.hasJobs && (mayCarryLinks && !w.isVersion5() || c.Op != meta.OpMkdir && w.hasJob(about)) {
+	if w.hasJobs && (mayCarryLinks || c.Op != meta.OpMkdir && w.hasJob(about)) {
 		b.flags |= meta.Missed
 	}
 	return encode(&w.scribe, b)
 }
 
 func (r *reader) hasJob(n *node) bool {
-	return (n.isShared() || n.isDirectory() && r.isVersion7()) && r.value(r.key(jobs, n.inode)) != ""
+	return (n.isShared() || n.isDirectory()) && r.value(r.key(jobs, n.inode)) != ""
 }
 
 // announce adds to the post an event about an inode at the place of f.
@@ -214,7 +220,7 @@ type site struct {
 	place place
 }
 
-// spreadLimit is the greatest spread at which a write announces a change everywhere by itself.
+// spreadLimit is the greatest spread at which a write announces a change everywhere by itself, and the greatest reach that it protects.
 func spreadLimit(c *meta.Call) int {
 	if isLight(c) {
 		return meta.LightSteps
@@ -268,7 +274,7 @@ func (w *writer) address(body string, way way, p place, itself uint64) {
 // addressTo is given the directories from the feed's own down to that of the place.
 func (w *writer) addressTo(id feedID, body string, down way, p place) {
 	feed := readWatch(w.watchRecord(id))
-	if w.isStale(&feed) || w.post.told[id] {
+	if w.post.told[id] {
 		return
 	}
 	pathBytes := len(p.name)
@@ -302,7 +308,7 @@ func (w *writer) sendPost() {
 	for _, l := range w.post.letters {
 		record := w.watchRecord(l.to)
 		feed := readWatch(record)
-		feed.jumpPast(w.globals.leap, bit(meta.OlderStretches, w.isVersion7()))
+		feed.jumpPast(w.globals.leap)
 		w.set(w.key(events, feed.feed, feed.next), "", l.event)
 		feed.next++
 		if feed.next-feed.first > feedCapacity[l.to.class] {

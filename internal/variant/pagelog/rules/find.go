@@ -21,6 +21,8 @@ type found struct {
 	key, value string
 	// access is that of the handle by which it was found.
 	access meta.Access
+	// reach is counted only for a write that locks or unlocks a file with several links, and is otherwise nil.
+	reach *reach
 }
 
 func (f *found) exists() bool { return f.kind != 0 }
@@ -371,7 +373,7 @@ func (s *search) walk(f *found, locating bool, t *trail) meta.Code {
 			return refusal
 		}
 	}
-	if s.isDiverted() && s.isVersion7() {
+	if s.isDiverted() {
 		return meta.Loop
 	}
 	return s.arrive(f)
@@ -499,8 +501,10 @@ func isPlanted(link *node, in *directory, u *meta.User) bool {
 }
 
 func (s *search) follow(link *found) meta.Code {
-	planted := s.isVersion7() && isPlanted(&link.node, s.path.last(), &s.call.Caller.User)
+	planted := isPlanted(&link.node, s.path.last(), &s.call.Caller.User)
 	switch {
+	case s.call.Flags&meta.NoSymlinks != 0:
+		return meta.Loop
 	case isLight(s.call) && s.symlinks >= meta.LightSymlinks:
 		return meta.NeedsHeavy
 	case s.symlinks >= meta.HeavySymlinks:

@@ -58,6 +58,10 @@ func (w *writer) moveGauge(kind, number uint64, rise int64) {
 	t.figure += rise
 }
 
+func (w *writer) setGauge(kind, number uint64, figure int64) {
+	w.moveGauge(kind, number, figure-w.tally(kind, number).figure)
+}
+
 func (w *writer) recordGauges() {
 	for _, t := range w.tallies.moved {
 		if t.figure != t.recorded {
@@ -76,15 +80,11 @@ func (n *node) footprint() int64 {
 }
 
 // occupy changes the room that a user takes.
-func (w *writer) occupy(uid uint32, rise int64) {
-	if !w.isVersion5() {
-		w.moveGauge(meta.GaugeUsed, uint64(uid), rise)
-	}
-}
+func (w *writer) occupy(uid uint32, rise int64) { w.moveGauge(meta.GaugeUsed, uint64(uid), rise) }
 
 // lacksRoom is for a write that needs room unless an operator makes it.
 func (w *writer) lacksRoom(c *meta.Call, payer uint32, account uint64) bool {
-	if w.isVersion5() || isOperator(&c.Caller) {
+	if isOperator(&c.Caller) {
 		return false
 	}
 	room := w.tally(meta.GaugeRoom, 0).figure

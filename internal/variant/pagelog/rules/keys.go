@@ -27,6 +27,7 @@ const (
 	sessions     = 's'
 	trash        = 't'
 	shares       = 'u'
+	arrivals     = 'v'
 	watches      = 'w'
 	xattrSizes   = 'x'
 	xattrValues  = 'y'
@@ -53,8 +54,8 @@ const (
 	FavouredTables = "djoq"
 	// NodeTables are those whose values are nodes.
 	NodeTables = "deno"
-	// PinnedTables are whole in memory. Quotas, KeptMoves or the number of users bound them, or else only operators add to them.
-	PinnedTables = "abghklmrsuwz"
+	// PinnedTables are whole in memory. Quotas, KeptMoves, KeptArrivals or the number of users bound them, or else only operators add to them.
+	PinnedTables = "abghklmrsuvwz"
 	// indexedTables are those from which others are derived.
 	indexedTables = "hls"
 	// scannedTables are those that are read in order.

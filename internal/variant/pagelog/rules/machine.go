@@ -65,6 +65,9 @@ func Start(disk *store.Store, resident *Resident, leaseTime uint64, now time.Dur
 	w.indexes, w.census = resident.handOver()
 	w.globals = readGlobals(w.value(startOf(globalTable)))
 	w.moveCount = w.moveRecord(0)
+	w.arrivalCount = w.recordedArrivals()
+	w.switched = w.gauge(meta.GaugeSwitched, 0)
+	w.ledgers = map[uint64]*ledger{}
 	w.hasJobs = w.findsJob()
 	w.tallies.known = map[gaugeID]*tally{}
 	w.trashFloor.Store(new(w.key(trash, 0)))
@@ -125,8 +128,8 @@ func (m *machine) Prepare(round *variant.Round) (variant.Plan, error) {
 
 func (m *machine) PrepareReads(calls []meta.Call) (variant.Plan, error) {
 	var discarded []byte
-	// The view's rules are not known yet. A read needs no more of the disk under any than under version 6, which refuses fewer paths than 7.
-	return m.makePlan(meta.Rules6, calls, len(calls), func(r *reader, index int) {
+	// The view's rules are not known yet, but a read needs the same of the disk under any.
+	return m.makePlan(meta.NewestRules, calls, len(calls), func(r *reader, index int) {
 		r.notes.onlyFinds = calls[index].Op == meta.OpStat
 		discarded = r.answer(discarded[:0], &calls[index])
 	})

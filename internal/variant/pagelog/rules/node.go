@@ -28,6 +28,7 @@ const (
 	partLastPinned
 	partOverwritten
 	partFilled
+	partOpened
 )
 
 const (
@@ -62,6 +63,11 @@ func (p permissions) allow(u *meta.User, rights uint32) bool {
 	return p.mode&rights == rights
 }
 
+// mayAdmitMoreThan reports whether some user may have gained a right by a change of permissions.
+func (p permissions) mayAdmitMoreThan(former permissions) bool {
+	return p.uid != former.uid || p.gid != former.gid || p.mode&^former.mode&0o077 != 0
+}
+
 // showContentsTo reports whether a caller sees an inode's digest and locator without a handle (§6).
 func (p permissions) showContentsTo(c *meta.Caller) bool {
 	return c.Admin || p.ownedBy(&c.User) || p.allow(&c.User, mayRead) || p.allow(&c.User, maySearch)
@@ -80,10 +86,6 @@ type retention struct {
 type term struct {
 	mode          meta.RetainMode
 	periodSeconds uint64
-}
-
-func (t term) isWeakerThan(other term) bool {
-	return t.mode < other.mode || t.periodSeconds < other.periodSeconds
 }
 
 // vault is zero for a directory that is none: a settling time never is.
@@ -108,8 +110,8 @@ type node struct {
 	kind       meta.Type
 	membership membership
 	permissions
-	inode, version, size uint64
-	ctime, mtime, atime  int64
+	inode, version, size        uint64
+	ctime, mtime, atime, opened int64
 
 	digest, locator, target string
 	smallXattrs, holds      list
@@ -214,6 +216,8 @@ func (n *node) readPart(part uint64, f *text.Fields) {
 		n.overwritten = f.Uint()
 	case partFilled:
 		n.filled = f.Uint()
+	case partOpened:
+		n.opened = f.Int()
 	}
 }
 
@@ -244,7 +248,8 @@ func (n *node) parts() uint64 {
 		bit(partAnchor, n.anchor != anchor{}) |
 		bit(partLastPinned, n.anchor.lastPinned != n.anchor.firstPinned) |
 		bit(partOverwritten, n.overwritten != 0) |
-		bit(partFilled, n.filled != 0)
+		bit(partFilled, n.filled != 0) |
+		bit(partOpened, n.opened != 0)
 }
 
 func (s *scribe) encodeNode(n *node) string {
@@ -302,6 +307,8 @@ func (n *node) appendPart(dst []byte, part uint64) []byte {
 		return text.AppendUint(dst, n.overwritten)
 	case partFilled:
 		return text.AppendUint(dst, n.filled)
+	case partOpened:
+		return text.AppendInt(dst, n.opened)
 	}
 	return text.AppendUint(dst, n.account)
 }

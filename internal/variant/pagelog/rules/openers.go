@@ -49,7 +49,7 @@ func (r *reader) refuseOrphan(c *meta.Call, inode uint64) meta.Code {
 	held, count := false, 0
 	r.holders(inode, func(session uint64) bool {
 		count++
-		held = held || count > meta.HeavyHolders && r.isVersion7() || !r.isDead(session)
+		held = held || count > meta.HeavyHolders || !r.isDead(session)
 		if isLight(c) {
 			return count <= meta.LightHolders
 		}

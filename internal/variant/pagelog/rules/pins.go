@@ -2,7 +2,7 @@ package rules
 
 import "ledgerline/meta"
 
-// A hold pins the ways to an inode's parents (§11). A write pins or unpins at most one, which bounds its work.
+// A hold pins the ways to an inode's parents (§11). Where the reach is too wide, a write pins or unpins only one, which bounds its work.
 
 // nearWay returns the near way into a directory. It is valid until the next search or climb.
 func (r *reader) nearWay(directory uint64) way {
@@ -29,14 +29,39 @@ func (r *reader) parentAfter(inode, parent uint64) uint64 {
 	return next
 }
 
-// beginPins pins the parent by which a held inode was found, unless it has pinned one. Like pinNext and unpinFirst, it leaves the node to be saved.
-func (w *writer) beginPins(f *found) {
-	if f.holds == "" || len(f.way) == 0 || f.membership != outside || f.anchor.firstPinned != 0 {
+// beginPins pins the parent at the end of a held inode's way, unless it has pinned one. Like the four below, it leaves the node to be saved.
+func (w *writer) beginPins(n *node, along way) {
+	if n.holds == "" || len(along) == 0 || n.membership != outside || n.anchor.firstPinned != 0 {
 		return
 	}
-	w.pin(f.way, 1)
-	f.anchor.firstPinned = f.place.directory
-	f.anchor.lastPinned = f.place.directory
+	w.pin(along, 1)
+	n.anchor.firstPinned = along.last().inode
+	n.anchor.lastPinned = n.anchor.firstPinned
+}
+
+// pinReach pins the parents that are left, if the reach has their ways.
+func (w *writer) pinReach(f *found) {
+	a := &f.anchor
+	for _, into := range f.reach.ringFrom(a.lastPinned + 1) {
+		if into.last().inode == a.firstPinned {
+			return
+		}
+		w.pin(into, 1)
+		a.lastPinned = into.last().inode
+	}
+}
+
+// unpinAll is for an inode that has pinned only one parent, or whose reach has their ways.
+func (w *writer) unpinAll(f *found) {
+	a := &f.anchor
+	for _, into := range f.reach.ringFrom(a.firstPinned) {
+		a.firstPinned = into.last().inode
+		if a.firstPinned == a.lastPinned {
+			break
+		}
+		w.pin(into, -1)
+	}
+	w.unpinFirst(f)
 }
 
 // pinNext pins one more parent, if the pins have begun and any is left.
@@ -71,7 +96,7 @@ func appendPinFrom(dst []byte, cursor uint64) []byte {
 // emitLock is for Retain and Hold.
 func (w *writer) emitLock(dst []byte, c *meta.Call, f *found, number uint64) ([]byte, meta.Code) {
 	dst, refusal := w.emitChange(dst, c, f, number, false)
-	if refusal == meta.OK && f.links > 1 && (c.Op == meta.OpHold || c.RetainMode != 0) && !w.isVersion5() {
+	if refusal == meta.OK && f.reach.isTooWide() {
 		dst = appendPinFrom(dst, 1)
 	}
 	return dst, refusal
@@ -81,17 +106,17 @@ func (w *writer) emitLock(dst []byte, c *meta.Call, f *found, number uint64) ([]
 func (n *node) unholdCursor() uint64 { return n.holdNumber + 1 }
 
 // isFurtherUnhold reports whether a write is an Unhold that may continue a retry record, and is done if its hold is gone.
-func (m *moment) isFurtherUnhold(c *meta.Call) bool {
-	return c.Op == meta.OpUnhold && c.Cursor != 0 && m.isVersion7()
+func isFurtherUnhold(c *meta.Call) bool {
+	return c.Op == meta.OpUnhold && c.Cursor != 0
 }
 
-// emitUnhold keeps the only hold for as long as it pins more than one parent.
+// emitUnhold keeps the only hold for as long as it pins more than one parent of a reach that is too wide.
 func (w *writer) emitUnhold(dst []byte, c *meta.Call, f *found, number uint64) ([]byte, meta.Code) {
 	_, has := f.holds.find(c.Name, holdWidth)
 	if !has {
 		return w.appendAttr(dst, c, f), meta.OK
 	}
-	if f.holds.count() > 1 || f.anchor.firstPinned == f.anchor.lastPinned {
+	if f.holds.count() > 1 || f.anchor.firstPinned == f.anchor.lastPinned || !f.reach.isTooWide() {
 		return w.emitChange(dst, c, f, number, false)
 	}
 	refusal := w.settle(c, toll{}, 0)
@@ -101,10 +126,7 @@ func (w *writer) emitUnhold(dst []byte, c *meta.Call, f *found, number uint64) (
 	w.unpinFirst(f)
 	w.save(f)
 	dst = append(w.appendAttr(dst, c, f), tagMore)
-	if !w.isVersion5() {
-		dst = appendNumber(dst, tagCursor, f.unholdCursor())
-	}
-	return dst, meta.OK
+	return appendNumber(dst, tagCursor, f.unholdCursor()), meta.OK
 }
 
 // emitPin need not settle, since a Pin is heavy and neither announces nor charges anything.
@@ -114,7 +136,7 @@ func (w *writer) emitPin(dst []byte, c *meta.Call, f *found) []byte {
 	}
 	w.protectWay(&f.node, f.way)
 	w.raise()
-	w.beginPins(f)
+	w.beginPins(&f.node, f.way)
 	w.save(f)
 	if f.links > 1 {
 		return appendPinFrom(dst, 1)

@@ -163,17 +163,16 @@ func (r *reader) rehearseWrite(round *variant.Round, position int) {
 	}
 	if c.Op == meta.OpRename {
 		r.guessMove(subject.place, target.place)
+		r.rehearseProtection(c, &subject, &target)
 	}
 	switch shapeOf(c) {
 	case aPlace, twoPlaces, subjectAndPlace:
 		r.rehearseEntry(&subject)
 		r.rehearseEntry(&target)
-		r.rehearseAnchors(c, &subject, &target)
 	case aClosingHandle:
 		r.largeXattrsOf(&subject.node)
 	case aSubject:
 		r.rehearseChange(c, &subject)
-		r.rehearseAnchors(c, &subject, &target)
 	}
 }
 
@@ -216,9 +215,15 @@ func (r *reader) rehearseChange(c *meta.Call, f *found) {
 	case meta.OpClose:
 		r.largeXattrsOf(&f.node)
 	}
+	if f.membership != outside && r.mayReclassify(c) {
+		r.rehearseWay(f.way)
+	}
 	r.hasJob(&f.node)
 	if f.links > 1 {
 		r.rehearseSpread(c, f)
+	}
+	if f.links > 1 && (c.Op == meta.OpRetain || c.Op == meta.OpHold || c.Op == meta.OpUnhold) && r.isVersion8() {
+		r.rehearseReach(c, f)
 	}
 }
 
@@ -241,25 +246,26 @@ func (r *reader) rehearseParent(parent uint64) {
 	}
 }
 
-// rehearseAnchors is for a write that may start a file's default, or move a retention.
-func (r *reader) rehearseAnchors(c *meta.Call, subject, target *found) {
-	starts := false
-	switch c.Op {
-	case meta.OpCreate:
-		starts = len(subject.way) > 0 && subject.way.last().inherited().mode != 0
-	case meta.OpLink, meta.OpSetAttr, meta.OpClose:
-		starts = subject.inherited.mode != 0
-	case meta.OpRename:
-		// A plan does not know the time, but only an override moves a retention that lasts.
-		if overridesGovernance(c) && !r.isVersion5() {
-			r.rehearseWay(subject.way)
-			r.rehearseWay(target.way)
-		}
-	}
-	if starts && r.isVersion5() {
+// rehearseProtection is for a Rename. A plan does not know the time, but only an override moves a retention that lasts.
+func (r *reader) rehearseProtection(c *meta.Call, subject, target *found) {
+	if overridesGovernance(c) {
 		r.rehearseWay(subject.way)
+	}
+	if overridesGovernance(c) || c.Flags&(meta.AndRetain|meta.AndHold) != 0 {
 		r.rehearseWay(target.way)
 	}
+}
+
+// rehearseReach brings the records of the directories above a file's places into the cache. Like rehearseSpread, it takes no notes.
+func (r *reader) rehearseReach(c *meta.Call, f *found) {
+	notes := r.notes
+	r.planning = false
+	r.consult(nil)
+	for _, into := range r.countReach(f.inode, spreadLimit(c)).ways() {
+		r.rehearseWay(into)
+	}
+	r.consult(notes)
+	r.planning = true
 }
 
 // rehearseSpread brings the directories above a file's places into the cache. It takes no notes, which would be too many to search.

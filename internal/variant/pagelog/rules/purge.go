@@ -69,6 +69,7 @@ func (w *writer) purgeSession(id uint64, left int) int {
 	w.set(key, record, "")
 	w.census.removeSession(id, name)
 	delete(w.purged, id)
+	delete(w.ledgers, id)
 	return left - 1
 }
 
@@ -101,11 +102,6 @@ func (w *writer) purgeHandles(session uint64, name string, left int) int {
 		}
 	}
 	return left
-}
-
-func (w *writer) deleteRetry(kept shelf.Entry, holder string) {
-	w.set(kept.Key, kept.Value, "")
-	w.census.count(holder, retryQuota, -retryUnits(kept.Value))
 }
 
 func (w *writer) purgeRetries() {
@@ -217,7 +213,7 @@ func (w *writer) announceNear(body string, p place, itself uint64) (steps int) {
 	w.post.reset()
 	w.address(body, near, p, itself)
 	w.sendPost()
-	if near[0].inode != meta.Root && w.isVersion7() {
+	if near[0].inode != meta.Root {
 		w.putMissedJob(near[0].inode)
 	}
 	return len(near)

@@ -124,7 +124,7 @@ func (c *census) countOut(session uint64, q quota) {
 // allowance is how much more a caller may take. It is out of whatever has none left.
 type allowance struct {
 	left [quotaCount]int64
-	// overdrawn says that its name has twice the retry units that its shares allow.
+	// overdrawn says that its name has twice the retry units that its shares allow, and that none are spare.
 	overdrawn bool
 }
 
@@ -142,7 +142,9 @@ func (w *writer) allowanceOf(caller *meta.Caller) (a allowance) {
 	for q := range quotaCount {
 		a.left[q] = min(int64(forUsers[q]-w.census.total[q]), count*int64(forOneShare[q])-int64(used[q]))
 	}
-	a.overdrawn = int64(used[retryQuota]) >= 2*count*meta.ShareRetries
+	spare := int64(bit(meta.SpareRetries, w.isVersion8())) - int64(w.census.total[retryQuota])
+	a.left[retryQuota] = max(a.left[retryQuota], spare)
+	a.overdrawn = spare <= 0 && int64(used[retryQuota]) >= 2*count*meta.ShareRetries
 	return a
 }
 
@@ -232,11 +234,11 @@ type toll struct {
 // markShift is how many bits of a file limit lie beneath meta.AwaitingMark.
 const markShift = 56
 
-func (m *moment) affords(a account, t toll) bool {
+func (a account) affords(t toll) bool {
 	if t.unlimited {
 		return true
 	}
-	if a.fileLimit>>markShift == meta.AwaitingMark && m.isVersion7() {
+	if a.fileLimit>>markShift == meta.AwaitingMark {
 		a.fileLimit &= 1<<markShift - 1
 	}
 	return !exceeds(a.files, uint64(max(t.files, 0)), a.fileLimit) && !exceeds(a.bytes, t.addedBytes-min(t.addedBytes, t.removedBytes), a.byteLimit)
@@ -253,7 +255,7 @@ func (w *writer) pay(t toll) bool {
 		return true
 	}
 	a := readAccount(before)
-	if !w.affords(a, t) {
+	if !a.affords(t) {
 		return false
 	}
 	a.files = moved(a.files, uint64(max(t.files, 0)), uint64(max(-t.files, 0)))

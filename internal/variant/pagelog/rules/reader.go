@@ -16,21 +16,17 @@ type moment struct {
 	now       int64
 	leaseTime uint64
 	rules     meta.Rules
-	// staleBelow is the leap under version 5, which alone has stale feeds (§19), and otherwise 0.
-	staleBelow uint64
-	// leapNumber and moveCount repeat their records, for the sake of Moves. A plan has neither.
-	leapNumber, moveCount uint64
+	// These repeat their records, for the sake of reads. A plan has none of them.
+	leapNumber, moveCount, arrivalCount uint64
+	switched                            int64
 	// base is above the number of every inode that a view has. It is 0 for the serial stage and for plans, which no cached directory is too new for.
 	base uint64
 }
 
 func (m *moment) precedes(inode uint64) bool { return m.base != 0 && inode >= m.base }
 
-// isVersion5 reports whether all the differences of §19 apply.
-func (m *moment) isVersion5() bool { return m.rules < meta.Rules6 }
-
-// isVersion7 reports whether none of them does.
-func (m *moment) isVersion7() bool { return m.rules >= meta.Rules7 }
+// isVersion8 reports whether none of the differences of §19 applies.
+func (m *moment) isVersion8() bool { return m.rules >= meta.Rules8 }
 
 // reader reads the state for one goroutine: as of a view, as of the write in hand, or for a plan.
 // A plan's reader sees rounds pass, and may be told that a record is absent when it is only not at hand.

@@ -293,13 +293,17 @@ func (r *reader) usage(dst []byte, c *meta.Call, f *found) []byte {
 	}
 	dst = readAccount(r.value(r.key(accounts, number))).appendTo(appendNumber(dst, tagUsage, number))
 	dst = appendVault(dst, described)
-	if f.membership == abandoned && r.isVersion7() {
+	if f.membership == abandoned {
 		dst = append(dst, tagMore)
 	}
-	if c.Flags&meta.WithDetails == 0 || r.isVersion5() {
-		return dst
+	if c.Flags&meta.WithDetails != 0 {
+		dst = r.appendGauges(dst, c, number)
 	}
-	return r.appendGauges(dst, c, number)
+	if c.Flags&meta.WithHistory != 0 {
+		dst = text.AppendInt(append(dst, tagHistory), f.opened)
+		dst = text.AppendInt(text.AppendUint(dst, f.overwritten), r.switched)
+	}
+	return dst
 }
 
 func (r *reader) getLease(dst []byte, c *meta.Call) ([]byte, meta.Code) {
@@ -311,10 +315,10 @@ func (r *reader) getLease(dst []byte, c *meta.Call) ([]byte, meta.Code) {
 }
 
 // isOpenToLocks reports whether a handle needs no access for a shared fcntl lock, or to test for any lock (§9).
-func (m *moment) isOpenToLocks(f *found) bool { return f.inode == meta.Root && !m.isVersion5() }
+func (f *found) isOpenToLocks() bool { return f.inode == meta.Root }
 
 func (r *reader) testLock(dst []byte, c *meta.Call, f *found) ([]byte, meta.Code) {
-	if f.access&(meta.Read|meta.Write) == 0 && !r.isOpenToLocks(f) {
+	if f.access&(meta.Read|meta.Write) == 0 && !f.isOpenToLocks() {
 		return nil, meta.AccessDenied
 	}
 	id, _ := r.conflictingLock(c, f.inode)
@@ -356,21 +360,19 @@ func (r *reader) changes(dst []byte, c *meta.Call, f *found) ([]byte, meta.Code)
 		refuse(!f.ownedBy(&c.Caller.User), meta.NotPermitted),
 		refuse(!ok, meta.Invalid),
 		refuse(!f.allow(&c.Caller.User, mayRead|maySearch), meta.AccessDenied),
-		refuse(isForeign(c, &feed) || r.isStale(&feed) && c.Cursor >= feed.next, meta.CursorExpired),
-		refuse(r.isVersion5() && c.Cursor > feed.next, meta.Invalid),
-		refuse(!named, meta.CursorExpired))
+		refuse(isForeign(c, &feed) || !named, meta.CursorExpired))
 	if refusal != meta.OK {
 		return nil, refusal
 	}
 	pager := newPager(dst, c)
 	count := min(feed.next-next, uint64(pager.left))
 	r.scan(r.key(events, feed.feed, next), r.key(events, feed.feed, next+count), int(count), func(_, value string) bool {
-		dst = r.appendEvent(dst, c, feed.cursorOf(next), value)
+		dst = appendEvent(dst, c, feed.cursorOf(next), value)
 		next++
 		pager.left--
 		return !pager.isFull(dst)
 	})
-	if next < feed.next || !r.isVersion5() && r.findsJob() {
+	if next < feed.next || r.findsJob() {
 		dst = append(dst, tagMore)
 	}
 	return appendNumber(dst, tagCursor, feed.cursorOf(next)), meta.OK
@@ -379,7 +381,7 @@ func (r *reader) changes(dst []byte, c *meta.Call, f *found) ([]byte, meta.Code)
 func (r *reader) findsJob() bool { return r.first(startOf(jobs), endOf(jobs)).Key != "" }
 
 // appendEvent copies the sections of an event from its record, which has their fields in nearly the same order.
-func (m *moment) appendEvent(dst []byte, c *meta.Call, cursor uint64, record string) []byte {
+func appendEvent(dst []byte, c *meta.Call, cursor uint64, record string) []byte {
 	f := text.Fields(record)
 	f.Byte() // kind
 	f.Int()  // time
@@ -399,7 +401,7 @@ func (m *moment) appendEvent(dst []byte, c *meta.Call, cursor uint64, record str
 	if c.Flags&meta.WithDetails == 0 {
 		return dst
 	}
-	if m.isVersion7() && (op == meta.OpSetXattr || op == meta.OpRemoveXattr) && hidesXattr(c, name) {
+	if (op == meta.OpSetXattr || op == meta.OpRemoveXattr) && hidesXattr(c, name) {
 		name = ""
 	}
 	dst = append(append(dst, tagDetail), record[detailAt:textAt]...)

@@ -172,9 +172,8 @@ type watch struct {
 	feed, first, next uint64
 	name              string
 	user              meta.User
-	// These are zero under version 5, which makes each cursor its sequence, and are then not on record.
-	slot            uint64
-	former, current numbering
+	slot              uint64
+	former, current   numbering
 	// older are the numberings before the former, the latest first.
 	older []numbering
 }
@@ -209,9 +208,6 @@ func (w watch) appendTo(dst []byte) []byte {
 	dst = appendUints(dst, uint64(w.user.UID), uint64(w.user.GID), uint64(len(w.user.Groups)))
 	for _, group := range w.user.Groups {
 		dst = text.AppendUint(dst, uint64(group))
-	}
-	if w.slot == 0 {
-		return dst
 	}
 	dst = appendUints(dst, w.slot, w.former.gap, w.former.shift, w.current.gap, w.current.shift)
 	for _, n := range w.older {

@@ -30,6 +30,8 @@ const (
 	tagTrash
 	tagGauges
 	tagCache
+	tagHistory
+	tagArrivals
 )
 
 // The bits of the extras in attributes.
@@ -107,14 +109,15 @@ func (r *reader) appendAttributes(dst []byte, c *meta.Call, f *found) []byte {
 
 	isPlacedDirectory := f.isDirectory() && !f.isOrphan()
 	effective := r.effectiveRetention(f)
-	inherited := r.defaultOf(&f.node)
+	inherited := f.unappliedDefault()
 	hidden := f.access&meta.Read == 0 && !f.showContentsTo(&c.Caller)
 	digest := f.digest
 	if hidden && digest != "" {
 		digest = hiddenDigest
 	}
+	withheld := c.Flags&meta.NoLocator != 0 && (c.Op == meta.OpStat || c.Op == meta.OpList)
 	extras := bit(extraDigest, digest != "") |
-		bit(extraLocator, f.locator != "" && !hidden) |
+		bit(extraLocator, f.locator != "" && !hidden && !withheld) |
 		bit(extraText, f.kind == meta.TypeSymlink || isPlacedDirectory && f.inode != meta.Root) |
 		bit(extraDevice, f.device != 0) |
 		bit(extraXattrs, f.xattrs() != 0) |

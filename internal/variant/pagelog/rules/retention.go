@@ -26,14 +26,28 @@ func (n *node) isUnfixed() bool {
 }
 
 func (r *reader) effectiveRetention(f *found) retention {
-	if f.anchor.draft && r.isVersion5() && r.hasWriter(f.inode) {
-		return retention{}
-	}
 	if !f.isUnfixed() || !r.isSettled(f) {
 		return f.retention
 	}
+	first, last := r.ends(f)
+	if first.until > r.now {
+		return first
+	}
+	return last
+}
+
+// ends returns the retention of a settled file that is not fixed, until its first end and until its last.
+func (m *moment) ends(f *found) (first, last retention) {
+	const millisecond = int64(time.Millisecond)
 	_, v := f.way.vault()
-	return v.from(f.ctime + int64(v.settleMillis)*int64(time.Millisecond))
+	first = v.from(f.ctime + int64(v.settleMillis)*millisecond)
+	remainderMillis := int64(f.since + v.settleMillis + v.periodSeconds*1000 - m.leaseTime)
+	last = retention{v.mode, m.now + remainderMillis*millisecond}
+	isProlonged := remainderMillis > 0 && last.until-first.until >= meta.EndSlackMillis*millisecond && first.until > m.switched
+	if v.mode == 0 || !isProlonged || !m.isVersion8() {
+		return first, first
+	}
+	return first, last
 }
 
 // from returns the retention that a vault gives from a time on.
@@ -50,10 +64,56 @@ func (r *reader) dueRetention(f *found) retention {
 		return f.retention
 	}
 	if r.isSettled(f) {
-		return r.effectiveRetention(f)
+		_, last := r.ends(f)
+		return last
 	}
 	_, v := f.way.vault()
 	return v.from(r.now)
+}
+
+// oldRetention is what a Retain must not weaken.
+func (r *reader) oldRetention(f *found) retention {
+	if f.isUnfixed() && !r.isSettled(f) {
+		return r.dueRetention(f)
+	}
+	return r.effectiveRetention(f)
+}
+
+// fix changes a copy of a member's node, and leaves its way to fixWay.
+func (r *reader) fix(f *found, n *node) {
+	if f.membership != outside {
+		n.retention = r.dueRetention(f)
+		n.membership = fixed
+	}
+}
+
+// retain gives a copy of an inode's node the effects of a Retain without Default.
+func (r *reader) retain(c *meta.Call, f *found, n *node) {
+	r.fix(f, n)
+	until := c.Until
+	if r.isInForce(c, r.oldRetention(f)) {
+		until = max(until, n.retention.until)
+	}
+	n.retention = retention{c.RetainMode, until}
+	n.endDraft()
+}
+
+// hold is like retain, for a Hold that has a number.
+func (r *reader) hold(c *meta.Call, f *found, n *node, number uint64) {
+	if n.membership != fixed {
+		r.fix(f, n)
+	}
+	n.holds = r.edited(n.holds, holdWidth, c.Name, c.Name)
+	n.holdNumber = number
+}
+
+// mayReclassify reports whether a SetAttr has the caller, flag and fields that a locked file lets pass (§8).
+func (m *moment) mayReclassify(c *meta.Call) bool {
+	return overridesGovernance(c) && c.Set != 0 && c.Set&^(meta.SetMode|meta.SetGID) == 0 && m.isVersion8()
+}
+
+func (r *reader) reclassifies(c *meta.Call, f *found) bool {
+	return r.mayReclassify(c) && !f.isDirectory() && f.membership != abandoned && r.refuseChange(c, f) != meta.OK
 }
 
 func overridesGovernance(c *meta.Call) bool {
@@ -69,11 +129,6 @@ func (r *reader) isLocked(c *meta.Call, f *found) bool {
 	return f.holds != "" || r.isInForce(c, r.effectiveRetention(f))
 }
 
-// staysPut is isLocked for an inode outside vaults, but holds of an open draft too.
-func (r *reader) staysPut(c *meta.Call, f *found) bool {
-	return f.holds != "" || r.isInForce(c, f.retention)
-}
-
 func (r *reader) isFrozen(f *found) bool {
 	_, holdNumber := f.way.holds()
 	isEmpty := f.kind == meta.TypeFile && f.size == 0
@@ -81,8 +136,8 @@ func (r *reader) isFrozen(f *found) bool {
 }
 
 // fillsUnderHold reports whether a write gives contents to a member that was empty when a hold came, so that the hold must not freeze it yet.
-func (m *moment) fillsUnderHold(f *found, changed *node) bool {
-	if !m.isVersion7() || f.membership == outside || f.size != 0 || changed.size == 0 {
+func fillsUnderHold(f *found, changed *node) bool {
+	if f.membership == outside || f.size != 0 || changed.size == 0 {
 		return false
 	}
 	underHold, _ := f.way.holds()
@@ -104,7 +159,7 @@ func (r *reader) refuseMove(c *meta.Call, f *found) meta.Code {
 	case f.isVault():
 		return meta.Retained
 	case f.membership == outside:
-		return refuse(f.pins != 0 || r.staysPut(c, f) || f.anchor.holdsAt(r.now, c), meta.Retained)
+		return refuse(f.pins != 0 || r.isLocked(c, f) || f.anchor.holdsAt(r.now, c), meta.Retained)
 	case f.isDirectory():
 		underHold, _ := f.way.holds()
 		return refuse(f.membership == fixed || r.isOld(f) || underHold, meta.Retained)
@@ -117,7 +172,7 @@ func (r *reader) refuseRemoval(c *meta.Call, f *found) meta.Code {
 	case f.isVault():
 		return refuse(f.holds != "" || !isOperator(&c.Caller) || c.Op == meta.OpRename, meta.Retained)
 	case f.membership == outside:
-		return refuse(r.staysPut(c, f), meta.Retained)
+		return refuse(r.isLocked(c, f), meta.Retained)
 	}
 	underHold, _ := f.way.holds()
 	if f.isDirectory() {
@@ -126,44 +181,20 @@ func (r *reader) refuseRemoval(c *meta.Call, f *found) meta.Code {
 	return refuse(r.isLocked(c, f) || underHold && r.isFrozen(f), meta.Retained)
 }
 
-// seal starts a file's inherited retention once it has contents, under version 5. It is given the node as a Create or a SetAttr leaves it,
-// and the access of the handle through which that writes. A Close leaves no draft, or another writer could replace what it stored.
-func (w *writer) seal(c *meta.Call, n *node, way way, access meta.Access) {
-	given := func(set meta.Set) bool { return c.Op == meta.OpCreate || c.Set&set != 0 }
-	if w.isVersion5() && n.inherited.mode != 0 && given(meta.SetContent|meta.SetSize) && (n.digest != "" || n.size != 0) {
-		n.startDefault(w.now, access&meta.Write != 0 && c.Op != meta.OpClose)
-		w.anchorWay(n, way)
-	}
-}
-
-// defaultOf returns an inode's default. That of a draft has been applied, and only version 5 still heeds it.
-func (m *moment) defaultOf(n *node) term {
-	if n.anchor.draft && !m.isVersion5() {
+// unappliedDefault returns an inode's default. That of a draft has been applied.
+func (n *node) unappliedDefault() term {
+	if n.anchor.draft {
 		return term{}
 	}
 	return n.inherited
 }
 
-// refuseDefault is for a write whose result a default was meant to lock, which only version 5 does.
-func (m *moment) refuseDefault(left term) meta.Code {
-	return refuse(left.mode != 0 && !m.isVersion5(), meta.Retained)
-}
+// refuseDefault is for a write whose result a default was meant to lock, which no round does any more.
+func refuseDefault(left term) meta.Code { return refuse(left.mode != 0, meta.Retained) }
 
 // entersDefault reports whether an inode that comes by one place would enter a default at another (§8).
 func entersDefault(from, to *found) bool {
 	return from.place.directory != to.place.directory && to.way.last().inherited().mode != 0
-}
-
-func (n *node) startDefault(now int64, asDraft bool) {
-	if n.retention.until <= now {
-		n.retention.mode = 0
-	}
-	n.retention.mode = max(n.retention.mode, n.inherited.mode)
-	n.retention.until = max(n.retention.until, later(now, n.inherited.periodSeconds))
-	n.anchor.draft = asDraft
-	if !asDraft {
-		n.inherited = term{}
-	}
 }
 
 func (n *node) endDraft() {

@@ -16,6 +16,7 @@ const (
 // in order. The first two therefore see the state as it was before the run.
 //
 // What commutes (§18) is not read until it is emitted: a directory's counts, accounts and feeds. Nor are gauges, the trash and cache records.
+// Retry records are freed then too, and a later write of that session is admitted again.
 type run struct {
 	calls []meta.Call
 	// position is that of the first write in its round, and base is that write's number.
@@ -36,7 +37,10 @@ type run struct {
 	// Checking fills these.
 	admissions [maxRun]admission
 	refusals   [maxRun]meta.Code
+
+	// Emitting fills these.
 	overloaded [maxRun]bool // the caller has no retry unit for the answer
+	freeing    []uint64     // the sessions whose floors or retry records it has changed by freeing
 
 	// claims has a bit for the hash of everything that a write of the run may change. A false match only ends the run early.
 	claims [claimWords]uint64

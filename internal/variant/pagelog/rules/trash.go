@@ -59,9 +59,9 @@ func spanOf(gauge int64) span { return span(cmp.Or(gauge, meta.SpanMillis)) }
 
 func (w *writer) span() span { return spanOf(w.tally(meta.GaugeSpan, 0).figure) }
 
-// deadline lies so many whole spans after the one that holds a time.
-func (s span) deadline(leaseTime, spans uint64) uint64 {
-	return (leaseTime/uint64(s) + 1 + spans) * uint64(s)
+// deadline is the long deadline, which every new record has.
+func (s span) deadline(leaseTime uint64) uint64 {
+	return (leaseTime/uint64(s) + 1 + meta.PeriodSpans) * uint64(s)
 }
 
 // lapsedBelow returns the key below which trash records have lapsed.
@@ -72,17 +72,11 @@ func (s *scribe) lapsedBelow(step span, leaseTime uint64) string {
 
 // discard keeps an inode as it was found, before a caller removes or overwrites it.
 func (w *writer) discard(c *meta.Call, f *found, kind meta.TrashKind) {
-	if !w.isVersion5() {
-		w.putTrash(f, trashed{kind, w.accountOf(f), c.Caller.UID, w.now, c.Caller.Name, f.value})
-	}
+	w.putTrash(f, trashed{kind, w.accountOf(f), c.Caller.UID, w.now, c.Caller.Name, f.value})
 }
 
 func (w *writer) putTrash(f *found, t trashed) {
-	spans := uint64(meta.PeriodSpans)
-	if t.kind == meta.OverwrittenAgain {
-		spans = 1
-	}
-	key := w.trashKey(w.span().deadline(w.leaseTime, spans), f.place, f.version)
+	key := w.trashKey(w.span().deadline(w.leaseTime), f.place, f.version)
 	w.set(key, "", encode(&w.scribe, t))
 	w.countTrash(&t, &f.node, 1)
 	if key < *w.trashFloor.Load() {
@@ -95,7 +89,7 @@ func (w *writer) countTrash(t *trashed, n *node, sign int64) {
 	footprint := int64(meta.RoomUnit)
 	if t.kind == meta.Destroyed {
 		footprint = n.footprint()
-	} else if n.kind == meta.TypeSymlink && w.isVersion7() {
+	} else if n.kind == meta.TypeSymlink {
 		footprint += int64(n.size)
 	}
 	contents := int64(bit(n.size, n.locator != "" && (t.kind == meta.Destroyed || t.kind == meta.Overwritten)))
@@ -105,25 +99,21 @@ func (w *writer) countTrash(t *trashed, n *node, sign int64) {
 	w.moveGauge(meta.GaugeRecords, 0, sign)
 }
 
-func (m *moment) overwrites(c *meta.Call, f *found, changed *node) bool {
+func overwrites(c *meta.Call, f *found, changed *node) bool {
 	switch {
-	case m.isVersion5() || f.size == changed.size && f.digest == changed.digest && f.locator == changed.locator:
+	case f.size == changed.size && f.digest == changed.digest && f.locator == changed.locator:
 		return false
 	case f.digest != "" || f.locator != "":
 		return true
 	}
 	byMaker := f.access&creating != 0 || c.Flags&meta.Created != 0 && f.ownedBy(&c.Caller.User)
-	return m.isVersion7() && (f.overwritten != 0 || !byMaker)
+	return f.overwritten != 0 || !byMaker
 }
 
 // discardContents is for a write that overwrites its subject.
 func (w *writer) discardContents(c *meta.Call, f *found, changed *node) {
-	changed.overwritten = w.span().deadline(w.leaseTime, meta.PeriodSpans)
-	if f.overwritten == changed.overwritten && !w.isVersion7() {
-		w.discard(c, f, meta.OverwrittenAgain)
-	} else {
-		w.discard(c, f, meta.Overwritten)
-	}
+	changed.overwritten = w.span().deadline(w.leaseTime)
+	w.discard(c, f, meta.Overwritten)
 }
 
 // dropTrash returns how many large xattrs went with the record.
@@ -150,25 +140,40 @@ func (w *writer) emitDropTrash(c *meta.Call) meta.Code {
 	return refusal
 }
 
-// purgeTrash reads nothing until the floor itself has lapsed, and leaves it above all that it has dropped.
+// lapseAllowance is what a purge may spend on lapsed records, given the two gauges.
+func (m *moment) lapseAllowance(records, swept int64) int {
+	if !m.isVersion8() {
+		return meta.PurgeWork
+	}
+	return meta.PurgeWork + 2*int(min(max(records-swept, 0), meta.PurgeFollows))
+}
+
 func (w *writer) purgeTrash() {
-	w.trashIsBehind = false
+	records := w.tally(meta.GaugeRecords, 0)
+	spent := w.dropLapsed(w.lapseAllowance(records.figure, w.tally(meta.GaugeSwept, 0).figure))
+	w.trashIsBehind = spent >= meta.PurgeWork
+	if w.isVersion8() {
+		w.setGauge(meta.GaugeSwept, 0, records.figure)
+	}
+}
+
+// dropLapsed reads nothing until the floor itself has lapsed, and leaves it above all that it has dropped.
+func (w *writer) dropLapsed(allowed int) (spent int) {
 	floor, end := *w.trashFloor.Load(), w.lapsedBelow(w.span(), w.leaseTime)
 	if floor >= end {
-		return
+		return 0
 	}
-	spent := 0
-	for _, record := range w.collect(nil, floor, end, meta.PurgeWork) {
+	for _, record := range w.collect(nil, floor, end, allowed) {
 		spent += 1 + w.dropTrash(record)
 		w.moveGauge(meta.GaugeLapsed, 0, 1)
-		if spent >= meta.PurgeWork {
-			w.trashIsBehind = true
+		if spent >= allowed {
 			w.trashFloor.Store(new(record.Key + "\x00"))
-			return
+			return spent
 		}
 	}
 	next := cmp.Or(w.first(end, endOf(trash)).Key, endOf(trash))
 	w.trashFloor.Store(new(strings.Clone(next)))
+	return spent
 }
 
 // rehearseLapse reads for two purges, since the one before may not have moved the floor yet.
@@ -177,11 +182,14 @@ func (r *reader) rehearseLapse(floor string, leaseTime uint64) {
 	if floor >= end {
 		return
 	}
-	for _, record := range r.collect(nil, floor, endOf(trash), 2*meta.PurgeWork) {
+	allowed := r.lapseAllowance(r.gauge(meta.GaugeRecords, 0), r.gauge(meta.GaugeSwept, 0))
+	for _, record := range r.collect(nil, floor, endOf(trash), 2*allowed) {
 		if record.Key < end {
 			r.rehearseDrop(record.Value)
 		}
 	}
+	// Rounds that are yet to be applied may raise the allowance, so the pages that it could then reach are loaded too.
+	r.disk.Expect(floor, end, 2*r.lapseAllowance(meta.PurgeFollows, 0))
 }
 
 func (r *reader) rehearseDrop(value string) { r.largeXattrsOf(new(readTrashed(value).remains())) }

@@ -10,12 +10,8 @@ import (
 func (w *writer) stamp(n *node, number uint64) {
 	n.version = number
 	n.ctime = w.now
-	if n.membership == outside || n.isDirectory() {
-		return
-	}
-	n.since = w.leaseTime
-	if n.membership == abandoned && w.isVersion5() {
-		n.membership = plain
+	if n.membership != outside && !n.isDirectory() {
+		n.since = w.leaseTime
 	}
 }
 
@@ -178,13 +174,8 @@ func (w *writer) dropAccount(directory uint64) {
 	}
 }
 
-// release is for an inode that is destroyed. From version 6 on, its large xattrs stay with its trash record.
-func (w *writer) release(n *node) {
-	w.occupy(n.uid, -n.footprint())
-	if w.isVersion5() {
-		w.dropXattrs(n)
-	}
-}
+// release is for an inode that is destroyed. Its large xattrs stay with its trash record.
+func (w *writer) release(n *node) { w.occupy(n.uid, -n.footprint()) }
 
 func (w *writer) dropXattrs(n *node) {
 	for _, size := range w.largeXattrsOf(n) {
@@ -206,7 +197,7 @@ func closingStamps(h handle, f *found) bool {
 // finishDeposit stamps a file whose handle a Close has closed. Its last writer leaves it closed (§9).
 func (w *writer) finishDeposit(f *found, number uint64) {
 	w.stamp(&f.node, number)
-	if w.isVersion7() && f.membership == plain && !w.hasWriter(f.inode) {
+	if f.membership == plain && !w.hasWriter(f.inode) {
 		f.membership = closed
 	}
 	w.save(f)
@@ -216,18 +207,32 @@ func (w *writer) finishDeposit(f *found, number uint64) {
 func (w *writer) breakOffDeposit(f *found, number uint64) {
 	w.stamp(&f.node, number)
 	isEmpty := f.digest == "" && f.locator == ""
-	if w.isVersion5() {
-		isEmpty = f.size == 0
-	}
 	if f.membership != closed && f.kind == meta.TypeFile && isEmpty {
 		f.membership = abandoned
 	}
 	w.save(f)
 }
 
-// abandons reports whether a file's writer says that what it has saved is not the whole, so that it must not settle (§8). Version 5 never sees the flag.
-func abandons(c *meta.Call, n *node, access meta.Access) bool {
-	return c.Op == meta.OpSetAttr && c.Flags&meta.Abandon != 0 && n.kind == meta.TypeFile && n.membership == plain && access&meta.Write != 0
+// declaredState returns the state of an inode once its writer has said whether it is whole (§8). It is given the node with a SetAttr's other effects.
+func (m *moment) declaredState(c *meta.Call, n *node, access meta.Access) membership {
+	if n.kind != meta.TypeFile || !n.isUnfixed() {
+		return n.membership
+	}
+	abandons := c.Flags&meta.Abandon != 0
+	byWriter := access&meta.Write != 0
+	savesPart := c.Set&(meta.SetContent|meta.SetSize) != 0
+	if !m.isVersion8() {
+		savesPart = c.Set&meta.SetContent != 0 && c.Op == meta.OpSetAttr && byWriter
+	}
+	switch {
+	case abandons && savesPart:
+		return abandoned
+	case byWriter && c.Flags&meta.Whole != 0:
+		return closed
+	case byWriter && abandons && c.Set == 0 && (n.membership == plain || c.Flags&meta.Resume != 0):
+		return abandoned
+	}
+	return n.membership
 }
 
 func (w *writer) deleteHandle(key, record, holder string) {
@@ -239,9 +244,7 @@ func (w *writer) deleteHandle(key, record, holder string) {
 func (w *writer) destroyOrphan(f *found) {
 	w.set(f.key, f.value, "")
 	w.release(&f.node)
-	if !w.isVersion5() {
-		w.putTrash(f, trashed{kind: meta.Destroyed, account: f.account, uid: f.uid, time: w.now, node: f.value})
-	}
+	w.putTrash(f, trashed{kind: meta.Destroyed, account: f.account, uid: f.uid, time: w.now, node: f.value})
 }
 
 // newborn returns the node that Create, Mkdir, Mknod or Symlink makes at the end of a way.
@@ -256,9 +259,6 @@ func (w *writer) newborn(c *meta.Call, way way, name string, number uint64) node
 		n.membership = plain
 		n.since = w.leaseTime
 	}
-	if w.isVersion5() && (c.Op == meta.OpCreate || c.Op == meta.OpMkdir) {
-		n.inherited = parent.inherited()
-	}
 	switch c.Op {
 	case meta.OpMkdir:
 		n.kind = meta.TypeDirectory
@@ -268,7 +268,7 @@ func (w *writer) newborn(c *meta.Call, way way, name string, number uint64) node
 		n.kind = meta.TypeFile
 		n.setContent(c)
 		n.prefix = bit(uint64(c.Prefix), int(c.Prefix) < len(name))
-		if n.membership == plain && c.Mode == 0 && n.size == 0 && n.digest == "" && !w.isVersion5() {
+		if n.membership == plain && n.isStandIn() {
 			n.membership = abandoned
 		}
 	case meta.OpMknod:
@@ -280,9 +280,15 @@ func (w *writer) newborn(c *meta.Call, way way, name string, number uint64) node
 		n.target = c.Value
 		n.size = uint64(len(c.Value))
 	}
+	if n.membership == plain && c.Flags&meta.Abandon != 0 && w.isVersion8() {
+		n.membership = abandoned
+	}
 	n.limitSetGID(&c.Caller.User)
 	return n
 }
+
+// isStandIn reports whether a file is like the one that tar makes in place of a symlink.
+func (n *node) isStandIn() bool { return n.mode == 0 && n.size == 0 && n.digest == "" }
 
 func isDevice(kind meta.Type) bool {
 	return kind == meta.TypeCharDevice || kind == meta.TypeBlockDevice
@@ -300,13 +306,26 @@ func (n *node) limitSetGID(u *meta.User) {
 	}
 }
 
+// reclassify is setAttributes for a write that reclassifies its subject.
+func (n *node) reclassify(c *meta.Call) {
+	if c.Set&meta.SetMode != 0 {
+		n.mode = c.Mode
+	}
+	if c.Set&meta.SetGID != 0 && c.GID != n.gid {
+		n.gid = c.GID
+		n.mode &^= setUID | setGID
+	}
+}
+
 // setAttributes gives a node the values in the table of SetAttr.
-func (n *node) setAttributes(c *meta.Call, now int64) {
+func (m *moment) setAttributes(c *meta.Call, n *node) {
+	now, former := m.now, n.permissions
 	given := func(set meta.Set) bool { return c.Set&set != 0 }
 	rewritten := given(meta.SetContent | meta.SetSize)
 	// These two depend on the node as it was.
 	heedsMtime := n.ownedBy(&c.Caller.User) || n.mtime < c.Mtime && c.Mtime <= now
-	if n.membership == abandoned && (rewritten || given(meta.SetMode) && n.mode == 0) || n.membership == closed && rewritten {
+	stoodIn := n.isStandIn() || n.mode == 0 && !m.isVersion8()
+	if n.membership == abandoned && (rewritten || given(meta.SetMode) && stoodIn) || n.membership == closed && rewritten {
 		n.membership = plain
 	}
 	if rewritten {
@@ -330,6 +349,9 @@ func (n *node) setAttributes(c *meta.Call, now int64) {
 		n.limitSetGID(&c.Caller.User)
 	} else if !n.isDirectory() && (given(meta.SetUID|meta.SetGID) || rewritten && c.Caller.UID != 0) {
 		n.mode &^= setUID | uint32(bit(setGID, n.mode&(maySearch<<3) != 0))
+	}
+	if n.isDirectory() && n.mayAdmitMoreThan(former) && m.isVersion8() {
+		n.opened = now
 	}
 	if given(meta.SetAtimeNow) {
 		n.atime = now

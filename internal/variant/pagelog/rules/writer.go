@@ -11,18 +11,17 @@ import (
 	"ledgerline/meta"
 )
 
-// writer is the serial stage. Between writes, its indexes, census, caching, watched, slots and hasJobs agree with the records.
+// writer is the serial stage. Between writes, its indexes, census, ledgers, caching, watched, slots and hasJobs agree with the records.
 type writer struct {
 	reader
 	indexes indexes
 	census  census
+	ledgers map[uint64]*ledger
 	caching caching
 	tallies tallies
 	watched map[uint64]classSet
 	hasJobs bool
 	slots   slotSet
-	// slotsGiven says that every feed is known to have a slot.
-	slotsGiven bool
 	// globals run ahead of their record, which is put at the end of a round. The base is 0 before genesis.
 	globals globals
 	// purged is the key of the last handle that the purge deleted, for each session that it has begun.
@@ -31,7 +30,7 @@ type writer struct {
 	lastPurged atomic.Pointer[string]
 	// trashFloor is at or below the key of every trash record. Plans read it too.
 	trashFloor atomic.Pointer[string]
-	// trashIsBehind says that the latest purge spent all that it may on lapsed records.
+	// trashIsBehind says that the latest purge spent PurgeWork or more on lapsed records.
 	trashIsBehind bool
 
 	seed    [32]byte
@@ -42,7 +41,7 @@ type writer struct {
 	prefetched int
 }
 
-// unread stands for the value of a record that exists. Such a record is only deleted, or is a large value.
+// unread stands for the value of a record that exists. Such a record is only deleted, or is a large value or an arrival.
 const unread = "?"
 
 func entryOf(key, value string) shelf.Entry {
@@ -82,19 +81,19 @@ func (w *writer) apply(round *variant.Round, p *plan, out *variant.Results) {
 	w.whole = w.version // the round before
 	w.moment = moment{
 		version: versionOf(round.Number), last: w.last, now: round.WallTime, leaseTime: round.LeaseTime, rules: round.Rules,
-		leapNumber: w.globals.leap, moveCount: w.moveCount,
+		leapNumber: w.globals.leap, moveCount: w.moveCount, arrivalCount: w.arrivalCount, switched: w.switched,
 	}
-	w.staleBelow = bit(w.globals.leap, w.isVersion5())
 	w.seed = round.Seed
 	w.prefetched = 0
 	w.disk.Waits = 0
 	if w.globals.base == 0 {
 		w.genesis()
 	}
-	if !w.slotsGiven && !w.isVersion5() {
-		w.giveSlots()
+	if w.switched == 0 && w.isVersion8() {
+		w.switched = max(w.now, 1)
+		w.setGauge(meta.GaugeSwitched, 0, w.switched)
 	}
-	before := w.globals
+	before, arrivedBefore := w.globals, w.arrivalCount
 	for i, decision := range round.Decisions {
 		if i%maxRun == 0 {
 			w.prefetchDecisions(round.Decisions[i:min(i+maxRun, len(round.Decisions))])
@@ -114,6 +113,7 @@ func (w *writer) apply(round *variant.Round, p *plan, out *variant.Results) {
 	}
 	w.consult(nil)
 	w.recordGauges()
+	w.recordArrivalCount(arrivedBefore)
 	w.globals.base += uint64(len(round.Writes))
 	if w.globals != before {
 		w.set(startOf(globalTable), encode(&w.scribe, before), encode(&w.scribe, w.globals))
