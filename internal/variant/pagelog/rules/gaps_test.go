@@ -2,6 +2,7 @@ package rules
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -23,8 +24,8 @@ type graveyard struct {
 const (
 	manyLinks  = 3000
 	linkedFile = 2
-	// passedPerCall is twice what a scan passes, at the most, before it leaves a gap for the next.
-	passedPerCall = 2 * worthyWork / keyWork
+	// passedPerCall is what a scan may pass beside the keys that no scan has passed yet.
+	passedPerCall = 2
 )
 
 // stalledDisk makes no segment for a while.
@@ -102,8 +103,67 @@ func TestTheSerialStagePassesItsOwnDeletionsOnce(t *testing.T) {
 	links, unlinks := linksAndUnlinks(meta.Request{Op: meta.OpSetAttr, At: linkedFile, Set: meta.SetMtimeNow})
 	g.round(false, links)
 	g.round(false, unlinks)
-	if g.writer.passed > manyLinks*passedPerCall {
+	if g.writer.passed > manyLinks*(1+passedPerCall) {
 		t.Fatalf("%d calls passed %d deleted keys", manyLinks, g.writer.passed)
+	}
+}
+
+// The links are a queue: each call by number makes one at the far end.
+func TestLinkingByNumberPassesEachDeletionOnce(t *testing.T) {
+	for _, perRound := range []int{1, 100} {
+		g := newGraveyard(t)
+		links, _ := linksAndUnlinks()
+		g.round(false, links)
+		var plan, view reader
+		g.equip(&plan)
+		g.equip(&view)
+		for first := 0; first < manyLinks; first += perRound {
+			var requests []meta.Request
+			for i := first; i < first+perRound; i++ {
+				requests = append(requests, meta.Request{Op: meta.OpUnlink, Path: linkName(i)})
+				requests = append(requests, meta.Request{Op: meta.OpLink, At: linkedFile, ToPath: linkName(manyLinks + i)})
+			}
+			g.round(false, requests)
+			plan.moment, view.moment = moment{version: newest}, g.writer.moment
+			for _, r := range slices.Repeat([]*reader{&plan, &view}, perRound) {
+				var f found
+				r.findNumbered(&f, linkedFile, place{})
+				if f.place.name != linkName(first+perRound) {
+					t.Fatalf("after %d removals the file is at %v", first+perRound, f.place)
+				}
+			}
+		}
+		if max(g.writer.passed, plan.passed, view.passed) > manyLinks*passedPerCall {
+			t.Errorf("%d a round: the serial stage passed %d keys, plans %d and views %d", perRound, g.writer.passed, plan.passed, view.passed)
+		}
+	}
+}
+
+func TestCountingAReachPassesDeletionsOnce(t *testing.T) {
+	const parents, deletedInEach, calls = 30, 100, 50
+	g := newGraveyard(t)
+	links := []meta.Request{{Op: meta.OpCreate, Path: "last"}}
+	var unlinks []meta.Request
+	for parent := range parents {
+		links = append(links, meta.Request{Op: meta.OpMkdir, Path: linkName(parent)})
+		for i := range deletedInEach + 1 {
+			links = append(links, meta.Request{Op: meta.OpLink, Path: "last", ToPath: linkName(parent) + "/" + linkName(i)})
+			if i < deletedInEach {
+				unlinks = append(unlinks, meta.Request{Op: meta.OpUnlink, Path: linkName(parent) + "/" + linkName(i)})
+			}
+		}
+	}
+	g.round(false, links)
+	g.round(false, unlinks)
+	for range calls {
+		counted := g.writer.countReach(linkedFile, meta.MaxSpread)
+		if len(counted.ways()) != 1+parents {
+			t.Fatalf("counted %d parents", len(counted.ways()))
+		}
+		g.round(false, []meta.Request{{Op: meta.OpSetAttr, Path: "last", Set: meta.SetMtimeNow}})
+	}
+	if g.writer.passed > len(unlinks)+calls*passedPerCall {
+		t.Fatalf("%d counts passed %d keys, of %d deleted ones", calls, g.writer.passed, len(unlinks))
 	}
 }
 

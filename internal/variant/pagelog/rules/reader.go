@@ -199,7 +199,8 @@ func (r *reader) scan(start, end string, expected int, yield shelf.Yield) {
 		r.last = sequence(r.history.last.Load())
 	}
 	base := len(r.windows)
-	v := void{start: start}
+	v := r.beginVoid(start)
+	start = r.leap(&v, start)
 	more := true
 	// A window that falls short has passed deleted records, and the next may have to pass more.
 	for least := 1; more && start < end; {

@@ -44,6 +44,9 @@ func TestScansLeapOverGaps(t *testing.T) {
 	check := func(r *reader, state map[string]bool) {
 		t.Helper()
 		first, end, limit := random.IntN(keys/2), keys-random.IntN(keys/2), 1+random.IntN(3)
+		if random.IntN(2) == 0 {
+			first -= first % 250 // so that scans begin alike, and take each other's leads
+		}
 		var got, want []string
 		for n := first; n < end && len(want) < limit; n++ {
 			if state[keyOf(n)] {
