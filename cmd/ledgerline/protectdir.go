@@ -51,6 +51,12 @@ func (p *protector) skipIfCovered(ctx context.Context, e *walk.Entry) (err error
 	return nil // its listing meets any other error too
 }
 
+// mayLock is false where the cell is sure to refuse the caller.
+func (p *protector) mayLock(dir *meta.Attr) bool {
+	uid := p.User().UID
+	return uid == 0 || p.request.Op == meta.OpRetain && uid == dir.UID
+}
+
 // hasLock reports whether a file has the run's hold, or at least its retention.
 func (p *protector) hasLock(file *meta.Attr) bool {
 	if p.request.Op == meta.OpHold {

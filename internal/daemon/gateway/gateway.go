@@ -59,23 +59,20 @@ const (
 	cutOffTicks = node.Second
 )
 
-// gateway is the actor. Other goroutines use only post, cutOff, cursorsHaveSlots, followsRules7, awaitsList, unmendedLeap, losslessLeap, lacksRoomForForward, overQuota, receipts, capacity, openConns, lanes, watchers, handshakeLimiter, directory and the constant id, cellIndex, credentials and vouchJobs.
+// gateway is the actor. Other goroutines use only post, cutOff, awaitsList, unmendedLeap, losslessLeap, lacksRoomForForward, overQuota, receipts, capacity, openConns, lanes, watchers, handshakeLimiter, directory and the constant id, cellIndex, credentials and vouchJobs.
 type gateway struct {
 	*voter.Voter
 	id        string
 	directory atomic.Pointer[[]string]
 	post      func(func())
 	now       func() time.Duration
+	fail      func(error)
 	health    *health.Server
 	cutOff    atomic.Bool
 	// cellIndex is its own cell's among cells.
 	cellIndex   int
 	credentials *pki.Credentials
 	vouchJobs   chan vouchJob
-	// cursorsHaveSlots says that the cell has been seen to follow rules 6.
-	cursorsHaveSlots atomic.Bool
-	// followsRules7 says the same of rules 7.
-	followsRules7 atomic.Bool
 	// awaitsList says that the cell was added, and is not known to have copied the first one's revocations and settings.
 	awaitsList atomic.Bool
 	// unmendedLeap is as in wire.View. While it is not 0, ownNames are the root's.
@@ -141,7 +138,7 @@ func New(env node.Env, post func(func()), listener net.Listener, setting *Settin
 	if err != nil {
 		return nil, err
 	}
-	g := &gateway{Voter: voter.New(env), id: env.Self().ID, post: post, now: env.Now, health: health.NewServer(), openConns: newOpenConns(), lanes: lanes}
+	g := &gateway{Voter: voter.New(env), id: env.Self().ID, post: post, now: env.Now, fail: env.Fail, health: health.NewServer(), openConns: newOpenConns(), lanes: lanes}
 	g.queue = flow.NewQueue(g, env.Now)
 	g.capacity.most = cmp.Or(setting.MostConnections, mostConnections())
 	g.directory.Store(&setting.Cells)
@@ -154,7 +151,7 @@ func New(env node.Env, post func(func()), listener net.Listener, setting *Settin
 	g.handshakeLimiter = newHandshakeLimiter(runtime.GOMAXPROCS(0))
 	g.awaitsList.Store(setting.Added)
 	config := g.openConns.guard(setting.Credentials.GatewayConfig())
-	config.NextProtos, config.DynamicRecordSizingDisabled = []string{api.ExplainingProtocol, api.BareProtocol}, true // gRPC adds its own
+	config.NextProtos, config.DynamicRecordSizingDisabled = []string{api.BareProtocol}, true // gRPC adds its own
 	d := &acceptor{
 		gateway: g, accounts: map[string]*account{}, addressThrottle: newAddressThrottle(), handshakes: handshakes{turn: make(chan struct{}, 1)},
 		pass: setting.Credentials.Trust.Pass(), sisters: g.openConns.guard(setting.Credentials.SisterConfig()),
@@ -207,14 +204,15 @@ func (g *gateway) Receive(from *node.Peer, m *wire.Message) {
 		g.holders.hear(from, n, g.ticks)
 	}
 	if view, history, _ := g.View(); view != nil && view == m.GetView() {
+		if view.Rules != 0 && wire.RulesOf(view) < meta.OldestRules {
+			g.fail(node.CheckRules(wire.RulesOf(view))) // it has no folder that would have told it
+		}
 		if view.Term != former.GetTerm() {
 			g.holders.recalls.Forget()
 		}
 		g.ticksSinceView = 0
 		g.room = roomIn(view)
 		g.userLimit.wanted = userLimitFor(view)
-		g.cursorsHaveSlots.Store(wire.RulesOf(view) >= meta.Rules6)
-		g.followsRules7.Store(wire.RulesOf(view) >= meta.Rules7)
 		g.openConns.expire(time.Unix(0, view.WallTime))
 		g.queue.See(view, g.id)
 		g.receipts.renew(view, history, g.openConns)
@@ -245,7 +243,7 @@ func (g *gateway) submit(who *identity, r voter.Request) {
 
 // submitNow is submit for a request that needs no place in a window, or has them all.
 func (g *gateway) submitNow(who *identity, r voter.Request) {
-	if r.Op == meta.OpChanges && (g.refusesCursor(requestIn(who, r)) || g.refusesOldReader(who, requestIn(who, r))) {
+	if r.Op == meta.OpChanges && requestIn(who, r).HasAmbiguousCursor() {
 		r.To.Deliver(r.Tag, meta.CursorExpired.Reply())
 		return
 	}
