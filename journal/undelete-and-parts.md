@@ -18,9 +18,10 @@ A whole file goes `put`'s way unchanged, so under rules 8 a killed run locks not
 | Send the save and the rename together, as `put` does. | Only `Whole` guards a rename by the digest, so a failed save would leave an empty file under the name. |
 
 **Orphans** are in no vault, so their saves cannot say whether they are whole, and the record of their end has no state. One that was in a vault, and whose contents changed after its removal, is therefore taken for a part.
-So is one that was still empty, which under rules 7 only its handle kept from settling. For this the gateway's view now keeps whether a record was in a vault.
+So is one that had never been closed, which only its handle may have kept from settling. The first draft took only an empty one for that, and on real processes a file that had been synced, and removed while open, came back and was locked.
+For this the gateway's view now keeps a record's state in its vault.
 
 ## What is left
 
 - A gateway of 0.6.0 drops the state from a user's view. So until all gateways are upgraded, her `undelete` can still bring a part back as whole.
-- A deposit that was finished after its removal comes back as a part too. `put` or `retain` settles that.
+- A deposit that was finished after its removal comes back as a part too, as does one that was made without a handle and removed while somebody read it. `put` or `retain` settles that.

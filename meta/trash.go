@@ -103,6 +103,8 @@ type Trashed struct {
 	Shared bool
 	// InVault says that it was in one, and IsPart that it was a deposit there which its writer had not finished.
 	InVault, IsPart bool
+	// IsFinished says that it was in one, and had been closed or locked. A deposit that is neither this nor a part may be either.
+	IsFinished bool
 	// Opened and Overwritten are those of History, as they were then.
 	Opened      int64
 	Overwritten uint64
@@ -143,9 +145,12 @@ func (t *Trashed) appendNode(to []byte) []byte {
 	for _, x := range a.SmallXattrs {
 		to = appendTexts(to, x.Name, x.Value)
 	}
-	if t.IsPart {
+	switch {
+	case t.IsPart:
 		to = appendNumbers(to, 0, stateAbandoned)
-	} else if t.InVault {
+	case t.IsFinished:
+		to = appendNumbers(to, 0, stateClosed)
+	case t.InVault:
 		to = appendNumbers(to, 0, statePlain)
 	}
 	if t.Shared {
@@ -251,10 +256,12 @@ const (
 	openedPart
 )
 
-// These are states of a vault's member. An abandoned one is only a part.
+// These are the states of a vault's member. An abandoned one is only a part.
 const (
-	statePlain     = 0
-	stateAbandoned = 2
+	statePlain = iota
+	stateFixed
+	stateAbandoned
+	stateClosed
 )
 
 func (r *reader) node(t *Trashed) {
@@ -289,8 +296,8 @@ func (r *reader) part(part uint64, t *Trashed) {
 		r.u64()
 	case memberPart:
 		r.u64()
-		t.InVault = true
-		t.IsPart = r.byte() == stateAbandoned
+		state := r.byte()
+		t.InVault, t.IsPart, t.IsFinished = true, state == stateAbandoned, state == stateFixed || state == stateClosed
 	case linksPart:
 		a.Nlink = r.u64()
 	case targetPart:

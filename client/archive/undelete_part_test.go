@@ -99,10 +99,19 @@ func TestADepositThatWasRemovedWhileOpenComesBackAsAPart(t *testing.T) {
 			}
 			r.send(meta.Request{Op: meta.OpClose, Handle: save.Handle})
 		}
+		// A writer that sends no flags has synced one, and a reader has a finished one open.
+		save := saving("", "half")
+		save.Handle = r.send(meta.Request{Op: meta.OpCreate, Flags: meta.AndOpen, Access: meta.Write, Path: "/vault/synced", Mode: 0o644}).Handle
+		r.send(save)
+		r.shell("printf whole > f")
+		r.put("f", "/vault/read")
+		r.send(meta.Request{Op: meta.OpOpen, Access: meta.Read, Path: "/vault/read"})
+		r.removeTree("/vault/synced")
+		r.removeTree("/vault/read")
 		must(r.undelete(Restoration{}, "/vault", ""))
-		r.failed(map[string]error{"/vault/saved": errStillAPart, "/vault/unsaved": errStillAPart, "/vault/reopened": errStillAPart})
+		r.failed(map[string]error{"/vault/saved": errStillAPart, "/vault/unsaved": errStillAPart, "/vault/reopened": errStillAPart, "/vault/synced": errStillAPart})
 		r.settleAs(caller)
-		r.equal("the locked ones", r.locked("/vault"), []string(nil))
+		r.equal("the locked ones", r.locked("/vault"), []string{"/vault/read"})
 	})
 }
 

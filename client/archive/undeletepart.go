@@ -19,9 +19,9 @@ var (
 )
 
 // WasPart reports whether a record is of a deposit that its writer had not finished.
-// Under rules 7 one that had yet to be saved was kept from settling only by being open.
+// One that was removed while it was open may have been kept from settling by that alone.
 func WasPart(t *meta.Trashed) bool {
-	return t.IsPart || t.InVault && t.MakesOrphan() && isEmptyFile(&t.Attr) && t.Attr.Digest == meta.Digest{}
+	return t.IsPart || t.InVault && t.MakesOrphan() && !t.IsFinished
 }
 
 // isPart is WasPart for a state that may be that of a live file.
