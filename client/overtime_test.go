@@ -33,7 +33,7 @@ func expectAWideHoldToBeConfirmed(t *testing.T, cells ...*gatewaytest.Cell) {
 			return gatewaytest.Answered
 		})
 	}
-	_, err := withUsualPatience.Hold(ctx, "/v/f", "case")
+	_, err := withUsualPatience.Do(ctx, holdInSteps())
 	if err != nil {
 		t.Errorf("a healthy cell did not confirm the hold: %v", err)
 	}
@@ -53,7 +53,7 @@ func TestAWideHoldThatOutlastsItsCallersDeadlineIsNotCalledRefused(t *testing.T)
 	})
 	limited, cancel := context.WithTimeout(ctx, 6*time.Second)
 	defer cancel()
-	expect(t, errorOf(withUsualPatience.Hold(limited, "/v/f", "case")), meta.OutcomeUnknown)
+	expect(t, errorOf(withUsualPatience.Do(limited, holdInSteps())), meta.OutcomeUnknown)
 	cells[0].Decide(nil)
 }
 
@@ -65,4 +65,8 @@ func linkWidely(t *testing.T, u user) {
 		must(u.Mkdir(t.Context(), dir, 0o755))
 		must(u.Link(t.Context(), "/v/f", dir+"/f"))
 	}
+}
+
+func holdInSteps() *meta.Request {
+	return &meta.Request{Op: meta.OpHold, Flags: meta.Stepwise | meta.Follow, Path: "/v/f", Name: "case"}
 }
