@@ -31,6 +31,7 @@ var (
 	ErrBadBag = errors.New("the bag is refused, and nothing is deposited")
 
 	errNoBagFile = errors.New("it is no regular file, and leads to none in the bag")
+	errLeavesBag = errors.New("it is a symlink that is absolute or passes outside the bag, so its copy would not lead to the bag's file")
 	errUnfetched = errors.New("it is not there yet; download what the bag's fetch.txt lists first")
 )
 
@@ -82,15 +83,36 @@ func bagOf(name string) (dir string, isBag bool) {
 	if err == nil && info.IsDir() {
 		return name, true
 	}
-	dir, last := filepath.Split(name)
-	return cmp.Or(dir, "."), err == nil && bagManifestName.MatchString(last) && exists(dir+declarationName)
+	if err != nil {
+		return "", false
+	}
+	for _, spelling := range []string{name, realPath(name)} {
+		dir, last := filepath.Split(spelling)
+		dir = cmp.Or(dir, "./")
+		if bagManifestName.MatchString(last) && (exists(dir+declarationName) || isBagUndeclared(dir, last)) {
+			return dir, true
+		}
+	}
+	return "", false
+}
+
+// isBagUndeclared knows a bag that has lost its bagit.txt by its payload and a further tag file, which a plain list would leave unchecked.
+func isBagUndeclared(dir, manifest string) bool {
+	if !exists(dir + "data") {
+		return false
+	}
+	entries, _ := os.ReadDir(dir) // a folder that cannot be listed shows no bag
+	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
+		name := entry.Name()
+		return name != manifest && (bagManifestName.MatchString(name) || slices.Contains(otherTagNames, strings.ToLower(name)))
+	})
 }
 
 // openBag lists a bag and reads its tag files.
 func openBag(dir string) (*bag, error) {
 	b := &bag{dir: dir, realDir: realPath(dir), files: map[string]*bagFile{}, byLooseName: map[string][]string{}}
 	if !exists(b.pathOf(declarationName)) {
-		return nil, fmt.Errorf("%s is a folder, but no bag, since it has no %s", dir, declarationName)
+		return nil, fmt.Errorf("%w: %s has no %s", ErrBadBag, dir, declarationName)
 	}
 	payload, err := os.Lstat(b.pathOf("data"))
 	if err != nil || !payload.IsDir() {
@@ -199,7 +221,21 @@ func (b *bag) open(name string) (*os.File, error) {
 	if !b.has(within) || leadsToStream(target) {
 		return nil, errNoBagFile
 	}
+	if within != name && !b.staysWithin(name) {
+		return nil, errLeavesBag
+	}
 	return os.OpenFile(target, os.O_RDONLY|unix.O_NONBLOCK, 0)
+}
+
+// staysWithin is false for a symlink that reaches its file only while the bag is where it is now.
+func (b *bag) staysWithin(link string) bool {
+	root, err := os.OpenRoot(b.realDir)
+	if err != nil {
+		return false
+	}
+	defer root.Close()
+	_, err = root.Stat(link)
+	return err == nil
 }
 
 func (f *bagFile) checkSums(ctx context.Context, contents *os.File) error {

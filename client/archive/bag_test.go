@@ -88,6 +88,8 @@ func TestNothingOfABadBagIsDeposited(t *testing.T) {
 		"md5sum bagit.txt >> manifest-md5.txt":                                 "outside the bag's folder data",
 		"echo x > ../x; md5sum data/../../x > tagmanifest-md5.txt":             "outside the bag",
 		"mv data/a ..; ln -s ../../a data/a":                                   "leads to none in the bag",
+		"mv data/a a; ln -s $PWD/a data/a":                                     "passes outside the bag",
+		"mv data/a a; ln -s ../../bag/a data/a":                                "passes outside the bag",
 		"rm data/a; mkfifo data/a":                                             "no regular file",
 		"mkfifo manifest-sha1.txt":                                             "no regular file",
 		"echo 'Payload-Oxum: 9.2' >> bag-info.txt":                             "Payload-Oxum is 9.2",
@@ -129,6 +131,20 @@ func TestAnyPartOfABagStandsForAllOfIt(t *testing.T) {
 		r.equal(local, r.putBag(local, "/bad", "bag/manifest-sha256.txt"), ErrBadBag)
 		r.failed(map[string]error{"bag/data/a": ErrMismatch})
 	}
+}
+
+func TestABagIsKnownThroughASymlinkAndWithoutItsDeclaration(t *testing.T) {
+	r := newRig(t)
+	r.shell(bagTools + "sound; echo eno > data/a; list sha256; ln -s bag/manifest-sha256.txt ../sums")
+	r.equal("a symlink", r.putBag("bag/data", "/bad", "sums"), ErrBadBag)
+	r.failed(map[string]error{"bag/data/a": ErrMismatch})
+	for _, change := range []string{"mv bagit.txt BagIt.txt", "rm BagIt.txt bag-info.txt"} {
+		r.shell("cd bag; " + change)
+		r.equal(change, errors.Is(r.putBag("bag/data", "/bad", "bag/manifest-sha256.txt"), ErrBadBag), true)
+	}
+	r.shell("rm bag/manifest-md5.txt")
+	r.equal("a lone list", r.putBag("bag/data", "/listed", "bag/manifest-sha256.txt"), nil)
+	r.failed(nil)
 }
 
 func TestWhatChangesAfterABagsCheckIsNotDeposited(t *testing.T) {

@@ -31,6 +31,8 @@ const (
 
 var (
 	bagVersions = []string{"0.93", "0.94", "0.95", "0.96", "0.97", finalVersion}
+	// otherTagNames are those that BagIt defines beside the manifests.
+	otherTagNames = []string{declarationName, "bag-info.txt", "package-info.txt", "fetch.txt"}
 
 	bagManifestName = regexp.MustCompile(`(?i)^(tag)?manifest-([^/]+)\.txt$`)
 	declaration     = regexp.MustCompile(`(?i)^BagIt-Version:[ \t]*(\S+)[ \t]*\nTag-File-Character-Encoding:[ \t]*(\S+)\s*$`)

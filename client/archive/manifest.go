@@ -46,9 +46,24 @@ type Manifest struct {
 	bag *bag
 }
 
+// manifestLine has what a list says of one path: a sum of each of its algorithms.
 type manifestLine struct {
-	sumLine
-	met atomic.Bool
+	sums []sumLine
+	met  atomic.Bool
+}
+
+// sumOf returns a line without a sum if the list has none of that algorithm.
+func (l *manifestLine) sumOf(a *algorithm) sumLine {
+	i := slices.IndexFunc(l.sums, func(line sumLine) bool { return line.algorithm == a })
+	if i < 0 {
+		return sumLine{}
+	}
+	return l.sums[i]
+}
+
+// implies reports whether a file that has these sums has the other's too.
+func (l *manifestLine) implies(other *manifestLine) bool {
+	return !slices.ContainsFunc(other.sums, func(line sumLine) bool { return !bytes.Equal(l.sumOf(line.algorithm).sum, line.sum) })
 }
 
 // ReadManifest reads a list that sha256sum or one of its kin has made, for a local file or tree. The paths may start from
@@ -102,12 +117,18 @@ func (m *Manifest) add(list string, lines []sumLine, bases ...string) error {
 		if !isWithin || within == m.own {
 			continue // a list that was made into the tree has a wrong sum for itself
 		}
-		if earlier := m.lines[within]; earlier != nil && !bytes.Equal(earlier.sum, line.sum) {
+		if m.lines[within] == nil {
+			m.lines[within] = new(manifestLine)
+		}
+		listed := m.lines[within]
+		earlier := listed.sumOf(line.algorithm)
+		if earlier.sum == nil {
+			listed.sums = append(listed.sums, line)
+		} else if !bytes.Equal(earlier.sum, line.sum) {
 			return fmt.Errorf("%s: lines %d and %d give %s different sums", list, earlier.number, line.number, walk.Printable(line.name))
 		}
-		m.lines[within] = &manifestLine{sumLine: line}
 		if other := loosely(within); other != within {
-			m.loose[other] = m.lines[within]
+			m.loose[other] = listed
 		}
 	}
 	if len(m.lines) == 0 {
@@ -185,7 +206,7 @@ func (m *Manifest) checkOther(e *walk.Entry) error {
 	info, statErr := os.Lstat(target)
 	within, err := filepath.Rel(m.realTop, target)
 	if e.Parent != nil && statErr == nil && err == nil && info.Mode().IsRegular() {
-		if other := m.lineAt(within); other != nil && bytes.Equal(other.sum, line.sum) {
+		if other := m.lineAt(within); other != nil && other.implies(line) {
 			return nil
 		}
 	}
@@ -195,7 +216,7 @@ func (m *Manifest) checkOther(e *walk.Entry) error {
 // agrees reports whether a file's further name is listed with the sum of its first, and so needs no check of its own.
 func (m *Manifest) agrees(first, further *walk.Entry) bool {
 	a, b := m.lineOf(first), m.meet(further)
-	return a != nil && b != nil && bytes.Equal(a.sum, b.sum)
+	return a != nil && b != nil && a.implies(b)
 }
 
 // demand returns the SHA-256 that a file must have, or nil if it needs none. It checks any other kind of sum itself.
@@ -207,14 +228,19 @@ func (m *Manifest) demand(ctx context.Context, e *walk.Entry, file io.ReaderAt, 
 		}
 		return nil, ErrUnlisted
 	}
-	if line.algorithm == sha256Algorithm {
-		return line.sum, nil
+	for _, want := range line.sums {
+		if want.algorithm == sha256Algorithm {
+			continue
+		}
+		got, err := sumOf(ctx, want.algorithm.new(), file, size)
+		if err != nil {
+			return nil, err
+		}
+		if !bytes.Equal(got, want.sum) {
+			return nil, mismatch(want.algorithm.name, got, want.sum)
+		}
 	}
-	got, err := sumOf(ctx, line.algorithm.new(), file, size)
-	if err == nil && !bytes.Equal(got, line.sum) {
-		err = mismatch(line.algorithm.name, got, line.sum)
-	}
-	return nil, err
+	return line.sumOf(sha256Algorithm).sum, nil
 }
 
 func (m *Manifest) eachUnmet(tell func(name string) error) error {

@@ -102,3 +102,14 @@ func TestABagTellsALineBreakFromItsEscape(t *testing.T) {
 	r.putChecked("bag", "/bag", "bag")
 	r.failed(nil)
 }
+
+func TestAFileMustMatchEachAlgorithmThatListsIt(t *testing.T) {
+	r := newRig(t)
+	r.shell(`mkdir t; cd t; for f in good old-md5 old-sha256; do echo $f > $f; done; ln good link; ln good odd-link
+		{ md5sum --tag old-md5; sha256sum --tag old-sha256; md5sum --tag old-md5 | sed s/old-md5/odd-link/; } > ../sums
+		echo new | tee old-*
+		{ md5sum --tag good link old-sha256; sha256sum --tag good link odd-link old-md5; } >> ../sums`)
+	r.putChecked("t", "/t", "sums")
+	r.failed(map[string]error{"t/old-md5": ErrMismatch, "t/old-sha256": ErrMismatch, "t/odd-link": ErrMismatch})
+	r.equal("the copy", r.find("/t", Query{}, "type", "f"), []string{"/t/good", "/t/link"})
+}
