@@ -1,6 +1,17 @@
 package blob
 
-import "os"
+import (
+	"cmp"
+	"context"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"ledgerline/client"
+)
+
+// malformedAddress stands for one that was refused, since that may hold a secret.
+const malformedAddress = "an address that could not be opened"
 
 // Identity tells the store that was opened from any other, and from a copy that has taken its address.
 func (s *Store) Identity() string { return s.id + "/" + s.firstEdition }
@@ -11,13 +22,40 @@ func (s *Store) Address() string { return s.where }
 // OtherAddress returns where the store was opened, unless that is known to be the place which the cluster names.
 // A copy has every marker of its original, so what is at another address may be either.
 func (s *Store) OtherAddress() string {
-	if s.assigned == "" || s.where == s.assigned {
+	if s.assigned == "" {
 		return ""
 	}
-	opened, _ := os.Stat(s.where) // a bucket is the same file as nothing
-	assigned, _ := os.Stat(s.assigned)
-	if os.SameFile(opened, assigned) {
-		return ""
-	}
-	return s.where
+	return otherAddress(s.where, s.assigned)
 }
+
+// OtherAddress returns what Store.OtherAddress would for the argument of Open, even if nothing can be opened there.
+func OtherAddress(ctx context.Context, c *client.Client, where string) (string, error) {
+	if where == "" {
+		return "", nil
+	}
+	assigned, err := Where(ctx, c)
+	if err != nil {
+		return "", err
+	}
+	if bucketForm.MatchString(where) {
+		_, err = parseBucketAddress(where)
+	} else {
+		where, err = filepath.Abs(where)
+	}
+	if err != nil {
+		return malformedAddress, nil
+	}
+	return otherAddress(where, assigned), nil
+}
+
+func otherAddress(where, assigned string) string {
+	where = withoutLastSlash(where)
+	opened, _ := os.Stat(where) // a bucket is the same file as nothing
+	named, _ := os.Stat(assigned)
+	if where == withoutLastSlash(assigned) || os.SameFile(opened, named) {
+		return ""
+	}
+	return where
+}
+
+func withoutLastSlash(address string) string { return cmp.Or(strings.TrimRight(address, "/"), address) }

@@ -15,6 +15,9 @@ type Fixity struct {
 	Path string `json:"path"`
 	// Store is empty unless the runs read another address than the cluster's, which may be a copy. Bad is then 0.
 	Store string `json:"store,omitempty"`
+	// IsOnlyLook says that these runs are single looks at another address, from a machine that also reaches the cluster's own,
+	// or that nothing was ever read there. They say nothing of the cluster's store, while any other run may be all that watches that.
+	IsOnlyLook bool `json:"-"`
 	// Bad counts the files that were damaged, missing or unreadable when they were last read. Findings names the first of them.
 	Bad      uint64    `json:"bad"`
 	Findings []Finding `json:"findings,omitempty"`
@@ -33,9 +36,10 @@ type Fixity struct {
 	Due time.Time `json:"due,omitzero"`
 }
 
-// FellShort reports whether the last run failed, or missed something that it should have checked.
-func (f Fixity) FellShort() bool {
-	return f.Failed != nil || len(f.Results) > 0 && f.Results[0].Missed > 0
+// RaisesAlarm reports whether the last run failed, or missed something that it should have checked, and that still matters.
+func (f Fixity) RaisesAlarm() bool {
+	fellShort := f.Failed != nil || len(f.Results) > 0 && f.Results[0].Missed > 0
+	return fellShort && !f.Superseded && !f.IsOnlyLook
 }
 
 // LastHeard is the latest time that is known of any of its runs.
@@ -68,6 +72,7 @@ func (r *record) due() time.Time {
 
 func (r *record) fixity() Fixity {
 	f := Fixity{Path: string(r.Path), Store: string(r.Store), Failed: r.Failed, Parts: r.partFindings(), Results: append([]Result{}, r.Results...), Due: r.due()}
+	f.IsOnlyLook = len(r.Store) > 0 && r.EverySeconds == 0 && !r.MayBeHome
 	if r.Unfinished != nil {
 		f.Unfinished = &r.Unfinished.Result
 	}

@@ -77,6 +77,7 @@ func (v *verifier) changeRecord(ctx context.Context, change func(*record)) (*met
 		if v.Every > 0 {
 			r.EverySeconds = uint64(max(v.Every/time.Second, 1))
 		}
+		r.MayBeHome = v.via != atHome
 		change(r)
 	})
 }
@@ -97,7 +98,7 @@ func (v *verifier) note(k *check) {
 	inode := k.entry.Attr.Inode
 	switch {
 	case v.books == nil || k.failure != nil || k.gone || k.isOfPart:
-	case k.isIntactAtHome:
+	case k.isBadOnlyHere:
 		v.hasGap = true // it is not in the set, so a run that was resumed after it would take it for intact
 	case k.finding.isLoss():
 		v.unkept[inode] = storedFinding{Path: []byte(k.entry.Path()), Condition: k.finding.Condition, Inode: inode, Via: v.via}
@@ -261,16 +262,26 @@ func statOf(inode uint64) *meta.Request { return &meta.Request{Op: meta.OpStat, 
 
 // isIntactOrGone reports whether a finding that was made from a vantage is at an end.
 func (v *verifier) isIntactOrGone(ctx context.Context, stat *meta.Request, foundVia vantage) bool {
+	return v.recheck(ctx, stat, foundVia) == nil
+}
+
+var errOtherVantage = errors.New("it was found bad at another address")
+
+// recheck returns nil for a file that is intact or gone, and otherwise why that is not shown.
+func (v *verifier) recheck(ctx context.Context, stat *meta.Request, foundVia vantage) error {
 	reply, err := v.bulk.Do(ctx, stat)
 	if err != nil || reply.Attr.Nlink == 0 {
-		return unlessGone(err) == nil
+		return unlessGone(err)
 	}
 	if !v.via.overrules(foundVia) {
-		return false
+		return errOtherVantage
 	}
 	defer v.takeTurn(&reply.Attr)()
 	err = v.judge.Check(ctx, &reply.Attr, func(bytes int) error { return v.wait(ctx, bytes) })
-	return err == nil || errors.Is(err, blob.ErrForeign)
+	if errors.Is(err, blob.ErrForeign) {
+		return nil
+	}
+	return err
 }
 
 func (v *verifier) hasLeftItsPath(ctx context.Context, f storedFinding) bool {

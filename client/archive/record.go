@@ -60,7 +60,7 @@ type Result struct {
 	Bad       uint64 `json:"bad"`
 	Repaired  uint64 `json:"repaired"`
 	Unchecked uint64 `json:"unchecked"`
-	// Missed counts those of the unchecked that another run could check, which are all but external files.
+	// Missed counts those of the unchecked that another run could check, which are all but external files and cold objects.
 	Missed uint64 `json:"missed,omitempty"`
 	// Parts counts the deposits in vaults that their writers have left unfinished.
 	Parts uint64 `json:"parts,omitempty"`
@@ -86,6 +86,8 @@ func (s subject) recordName() string {
 type record struct {
 	Path  []byte `json:"path"`
 	Store []byte `json:"store,omitempty"`
+	// MayBeHome says that the last run at that other address did not reach the cluster's own, and so may have read the cluster's store.
+	MayBeHome bool `json:"may_be_home,omitempty"`
 	// Results are the finished ones, latest first. Only release 0.5.0 writes Open, and a checkpoint's Found.
 	Results []Result `json:"results,omitempty"`
 	Open    findings `json:"open,omitzero"`
@@ -252,7 +254,7 @@ func byWorth(a, b *record) int {
 		return count
 	}
 	alarms := func(r *record) int {
-		if len(r.Store) == 0 && r.fixity().FellShort() {
+		if r.fixity().RaisesAlarm() {
 			return 1
 		}
 		return 0

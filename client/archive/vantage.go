@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"time"
 
 	"ledgerline/blob"
@@ -66,6 +67,7 @@ func (v *verifier) chooseJudge(ctx context.Context) {
 // compareWithHome tells a loss of a copy alone from one of the cluster's store.
 func (v *verifier) compareWithHome(ctx context.Context, k *check) {
 	if v.judge != v.Store && k.failure == nil && k.finding.isLoss() {
-		k.isIntactAtHome = v.isIntactOrGone(ctx, statOf(k.entry.Attr.Inode), atHome)
+		err := v.recheck(ctx, statOf(k.entry.Attr.Inode), atHome)
+		k.isBadOnlyHere = err == nil || errors.Is(err, blob.ErrCold)
 	}
 }

@@ -83,11 +83,13 @@ func TestTheOnlyAddressInReachRaisesAndEndsItsOwnAlarms(t *testing.T) {
 	})
 }
 
+func (r *rig) hasAlarmOfARun() bool {
+	return slices.ContainsFunc(must(History(r.Context(), r.client)), Fixity.RaisesAlarm)
+}
+
 func TestARunThatFailsIsKeptUntilAnotherCoversIt(t *testing.T) {
 	r := newRigWithTree(t)
-	isOpen := func() bool {
-		return slices.ContainsFunc(must(History(t.Context(), r.client)), func(f Fixity) bool { return f.FellShort() && !f.Superseded })
-	}
+	isOpen := r.hasAlarmOfARun
 	r.stopVerify("/t/a", 1)
 	_, _, err := r.verify(Verification{}, "/mistyped")
 	r.equal("after a stop and a slip", []bool{err != nil, isOpen()}, []bool{true, false})

@@ -95,8 +95,10 @@ type check struct {
 	// finding has no condition if the file is intact. gone says that it has been removed meanwhile.
 	finding Finding
 	gone    bool
-	// isIntactAtHome says that it is bad only at the other address which the run reads.
-	isIntactAtHome bool
+	// isCold says that no run can read it until it has been restored in its bucket.
+	isCold bool
+	// isBadOnlyHere says that it is bad at the other address which the run reads, and intact or cold at the cluster's own.
+	isBadOnlyHere bool
 	// isOfPart says that it only tells of a part, whose contents have a check of their own.
 	isOfPart bool
 	// sum is nil unless the file is to be listed.
@@ -321,6 +323,7 @@ func (v *verifier) read(ctx context.Context, k *check) {
 		return
 	case errors.Is(err, blob.ErrForeign) || errors.Is(err, blob.ErrCold) || errors.As(err, new(meta.Code)):
 		k.finding = Finding{Condition: Unchecked, Detail: err.Error()}
+		k.isCold = errors.Is(err, blob.ErrCold)
 		return
 	case errors.Is(err, blob.ErrHashes):
 		v.remakeHashes(ctx, k, meter)
@@ -463,9 +466,10 @@ func (v *verifier) count(k *check) error {
 		v.now.Repaired++
 	case found.Condition == Unchecked:
 		v.now.Unchecked++
-		if !blob.IsForeign(&e.Attr) {
+		isOfStore := !blob.IsForeign(&e.Attr)
+		v.hasGap = v.hasGap || isOfStore
+		if isOfStore && !k.isCold {
 			v.now.Missed++
-			v.hasGap = true
 		}
 	}
 	if !k.isBehind && !v.hasGap && e.Return == 0 {

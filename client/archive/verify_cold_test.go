@@ -30,6 +30,15 @@ func TestVerifyCallsAColdObjectUnchecked(t *testing.T) {
 		}
 	}))
 	defer server.Close()
+	// The copy has the markers, and lacks the one object that has bytes.
+	second := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet && strings.Count(r.URL.Path, "/") > 3 {
+			http.Error(w, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
+		} else {
+			s3.ServeHTTP(w, r)
+		}
+	}))
+	defer second.Close()
 	t.Setenv("AWS_ACCESS_KEY_ID", "key")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
 	r := newRig(t)
@@ -40,4 +49,10 @@ func TestVerifyCallsAColdObjectUnchecked(t *testing.T) {
 	isCold.Store(true)
 	found, result, err := r.verify(Verification{}, "/f")
 	r.equal("a cold object", []any{found, result.Bad, err}, []any{[]string{"unchecked /f"}, uint64(0), nil})
+	r.equal("an alarm for it", r.hasAlarmOfARun(), false)
+
+	r.store = must(blob.Open(t.Context(), r.client, second.URL+"/archive"))
+	found, _, err = r.verify(Verification{}, "/f")
+	r.equal("its loss in a copy", []any{found, r.knownBad(), err}, []any{[]string{"missing /f"}, uint64(0), nil})
+	r.equal("a last slash", must(blob.Open(t.Context(), r.client, server.URL+"/archive/")).OtherAddress(), "")
 }

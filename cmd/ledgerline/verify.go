@@ -21,9 +21,6 @@ import (
 
 const readingThreads = 16
 
-// unopenedAddress is kept in place of one that was refused, since that may hold a secret.
-const unopenedAddress = "an address that could not be opened"
-
 // verifyRun is one run of verify.
 type verifyRun struct {
 	archive.Verification
@@ -93,14 +90,9 @@ func (v *verifyRun) keepFailure(in *invocation, given string, failure error) {
 	if in.User().UID != 0 || isOutage(failure) || errors.Is(failure, blob.ErrNoStore) {
 		return
 	}
-	address := ""
-	if v.Store != nil {
-		address = v.Store.OtherAddress()
-	} else if given != "" {
-		own, _ := blob.Where(in.ctx, in.Client) // if that fails, so does the keeping
-		if given != own {
-			address = unopenedAddress
-		}
+	address, err := blob.OtherAddress(in.ctx, in.Client, given)
+	if err != nil {
+		return // nothing could be kept either
 	}
 	_ = in.inSession(commandTTL, func(in *invocation) error { // the run's own error is the one to report
 		archive.KeepFailure(in.ctx, in.session, v.path, address, failure)

@@ -103,3 +103,37 @@ func TestARunWithoutItsStoreShowsInTheStatus(t *testing.T) {
 	must(0, runLine(t, io.Discard, "verify"))
 	mustHold(t, status(), `"condition":"clean"`)
 }
+
+func TestAFailedRunRaisesAnAlarmWhereverItMayHaveReadTheClustersStore(t *testing.T) {
+	_, c, _ := startWithSession(t)
+	t.Chdir(t.TempDir())
+	must(0, os.Mkdir("store", 0o700))
+	must(0, blob.Assign(t.Context(), c, "store", blob.RequireContents))
+	must(0, os.CopyFS("second", os.DirFS("store")))
+	expect := func(address string, fails, alarm bool) {
+		t.Helper()
+		err := runLine(t, io.Discard, "verify --store "+address)
+		var out strings.Builder
+		must(0, runLine(t, &out, "status"))
+		if (err != nil) != fails || strings.Contains(out.String(), "! runs of verify that failed") != alarm || strings.Contains(out.String(), "secret") {
+			t.Fatalf("at %s: %v\n%s", address, err, &out)
+		}
+	}
+	expect("second", false, false)
+	must(0, os.RemoveAll("second"))
+	expect("second", true, false)
+	expect("mistyped", true, false)
+	expect("http://key:secret@127.0.0.1/archive", true, false)
+
+	// This machine now reaches the store only as a share.
+	must(0, os.Rename("store", "share"))
+	expect("share", false, false)
+	must(0, os.Rename("share", "away"))
+	expect("share/", true, true)
+	must(0, os.Rename("away", "share"))
+	expect("share", false, false)
+
+	expect("./store/", true, true)
+	must(0, os.Rename("share", "store"))
+	expect("store", false, false)
+}

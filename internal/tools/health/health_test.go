@@ -30,7 +30,7 @@ func TestWhatTheRunsOfVerifyComeTo(t *testing.T) {
 		{ran("/vault", "", 6, archive.Result{Parts: 1}), "parts 0 [healthy healthy]"},
 		{archive.Fixity{Failed: failure}, "failed 1 [degraded degraded]"},
 		{archive.Fixity{Failed: failure, Superseded: true}, "clean 1 [healthy healthy]"},
-		{archive.Fixity{Failed: failure, Store: "/copy"}, "failed 1 [healthy healthy]"},
+		{archive.Fixity{Failed: failure, Store: "/copy", IsOnlyLook: true}, "failed 1 [healthy healthy]"},
 		{archive.Fixity{Failed: failure, Store: "/share", Due: time.Unix(9, 0)}, "failed 1 [degraded degraded]"},
 		{archive.Fixity{Unfinished: new(archive.Result)}, "unfinished 1 [healthy healthy]"},
 		{archive.Fixity{Bad: 1, BadByCell: map[int]uint64{1: 1}}, "damaged 1 [healthy degraded]"},

@@ -59,12 +59,10 @@ func (e Extras) Verified() *Verified {
 	for _, f := range e.Contents {
 		v.add(f)
 		v.HasParts = v.HasParts || !f.Superseded && len(f.Results) > 0 && f.Results[0].Parts > 0
-		// A single look at a copy says nothing of the cluster's store, but a schedule may be all that watches that.
-		isWatch := f.Store == "" || !f.Due.IsZero()
-		if !f.Superseded && (isWatch || f.LastHeard().Equal(latest)) {
+		if !f.Superseded && (!f.IsOnlyLook || f.LastHeard().Equal(latest)) {
 			v.addGaps(f)
 		}
-		if !f.Superseded && isWatch && f.FellShort() {
+		if f.RaisesAlarm() {
 			v.Incomplete++
 		}
 	}
