@@ -117,3 +117,41 @@ func TestALinkThatReturnsWithinItsRoundIsFound(t *testing.T) {
 		}
 	}
 }
+
+// The oldest link goes and a new one comes, by number, so ever more deleted backlinks lie before the first that is left.
+func TestAQueueOfLinksIsNotPassedAgain(t *testing.T) {
+	b := newLinkedBench(t)
+	b.inRounds(manyLinks, func(number int) []meta.Request {
+		return []meta.Request{unlinking(number), {Op: meta.OpLink, At: linkedFile, ToPath: linkName(manyLinks + number)}}
+	})
+}
+
+func TestLocksPassNeitherRemovedLinksNorTheLinksOfOneParent(t *testing.T) {
+	// The file is locked by a link in a second parent, which lies beyond all the others.
+	const path = "/other/link"
+	b := newLinkedBench(t)
+	b.apply(b.prepare(meta.Request{Op: meta.OpMkdir, Path: "/other"}, meta.Request{Op: meta.OpLink, At: linkedFile, ToPath: path}), meta.OK)
+	b.inRounds(manyLinks/2, func(number int) []meta.Request {
+		return []meta.Request{
+			unlinking(number),
+			unlinking(manyLinks - 1 - number),
+			{Op: meta.OpHold, Path: path, Name: "case"},
+			{Op: meta.OpUnhold, Path: path, Name: "case"},
+		}
+	})
+}
+
+// inRounds makes the requests of so many steps, and expects each request to take little work.
+func (b *bench) inRounds(steps int, requestsOf func(step int) []meta.Request) {
+	b.Helper()
+	const stepsInRound = 50
+	b.expectLittleWork(uint64(steps*len(requestsOf(0))), func() {
+		for first := 0; first < steps; first += stepsInRound {
+			var requests []meta.Request
+			for step := first; step < min(first+stepsInRound, steps); step++ {
+				requests = append(requests, requestsOf(step)...)
+			}
+			b.apply(b.prepare(requests...), meta.OK)
+		}
+	})
+}

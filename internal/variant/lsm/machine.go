@@ -3,7 +3,6 @@ package lsm
 import (
 	cryptorand "crypto/rand"
 	"math/rand/v2"
-	"sync/atomic"
 	"time"
 
 	"ledgerline/internal/core/variant"
@@ -13,13 +12,11 @@ import (
 	"ledgerline/internal/variant/lsm/txn"
 )
 
-// machine implements variant.Machine. Planning uses only the first four fields, and the rest belong to the serial stage.
+// machine implements variant.Machine. Planning uses only the first three fields, and the rest belong to the serial stage.
 type machine struct {
 	history  *txn.History
 	forecast forecast
 	crew     *crew
-	// latestRules is the meta.Rules of the last round, or 0 before the first.
-	latestRules atomic.Uint32
 
 	// spare runs whatever has no guess.
 	spare     guess
@@ -60,7 +57,6 @@ func (m *machine) Apply(round *variant.Round, handed variant.Plan, now time.Dura
 	if err != nil {
 		return nil, err
 	}
-	m.latestRules.Store(uint32(round.Rules))
 	m.leaseTime = round.LeaseTime
 	m.appliedAt = now
 	if round.Purge {

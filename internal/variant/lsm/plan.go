@@ -1,7 +1,6 @@
 package lsm
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 
@@ -58,8 +57,6 @@ type plan struct {
 	blocks []*block
 	pool   *sync.Pool
 
-	// readRules are those that the reads were guessed under. A view of others must run them again.
-	readRules meta.Rules
 	// base is the one that the writes were numbered from.
 	base uint64
 	// sealed has the writes' transactions.
@@ -217,12 +214,11 @@ func (m *machine) guessStrays(p *plan, round *variant.Round) error {
 
 func (m *machine) PrepareReads(calls []meta.Call) (variant.Plan, error) {
 	p := m.newPlan(len(calls), &readBlocks)
-	p.readRules = cmp.Or(meta.Rules(m.latestRules.Load()), meta.NewestRules)
 	return p, m.crew.each(len(calls), func(i int, source lsm.Source) error {
 		p.approach(calls, i)
 		g := p.guesses[i]
 		g.tx.Guess(p.pin, source)
-		// The view's times are not known yet, and a read that looks at them is run again.
-		return g.read(rules.Clock{Rules: p.readRules}, &calls[i])
+		// The view's times are not known yet, and a read that looks at them is run again. Only such a read differs between the rules (§19).
+		return g.read(rules.Clock{Rules: meta.NewestRules}, &calls[i])
 	})
 }

@@ -15,6 +15,10 @@ type bench struct {
 	machine variant.Machine
 	reader  *pagecache.Reader
 	rounds  uint64
+	// The next round has these times, and perhaps a purge.
+	wallTime  int64
+	leaseTime uint64
+	purges    bool
 }
 
 type planned struct {
@@ -45,12 +49,17 @@ func (b *bench) check(err error) {
 	}
 }
 
-func (b *bench) prepare(requests ...meta.Request) planned {
+func (b *bench) nextRound(rules meta.Rules, requests []meta.Request) *variant.Round {
 	b.rounds++
-	round := &variant.Round{Number: b.rounds, Rules: meta.NewestRules}
+	round := &variant.Round{Number: b.rounds, Rules: rules, WallTime: b.wallTime, LeaseTime: b.leaseTime, Purge: b.purges}
 	for _, request := range requests {
 		round.Writes = append(round.Writes, meta.Call{Caller: meta.Caller{Name: "root", Admin: true}, Request: request})
 	}
+	return round
+}
+
+func (b *bench) prepare(requests ...meta.Request) planned {
+	round := b.nextRound(meta.NewestRules, requests)
 	plan, err := b.machine.Prepare(round)
 	b.check(err)
 	return planned{round, plan}
@@ -107,4 +116,34 @@ func TestGuessFailsIfItsDirectoryNeverMoves(t *testing.T) {
 	misled := b.prepare(meta.Request{Op: meta.OpUnlink, Path: "/v/c/b/file"})
 	dropped.plan.Release()
 	b.apply(misled, meta.NotFound)
+}
+
+func TestAPurgeIsRehearsedForTrashThatIsStillToCome(t *testing.T) {
+	const lapsing, coming = 3000, 600
+	b := newBench(t)
+	trashing := func(count int) (requests []meta.Request) {
+		for number := range count {
+			requests = append(requests, meta.Request{Op: meta.OpCreate, Path: nameOf(number)}, meta.Request{Op: meta.OpUnlink, Path: nameOf(number)})
+		}
+		return requests
+	}
+	b.apply(b.prepare(trashing(lapsing)...), meta.OK)
+	b.purges = true
+	b.apply(b.prepare(), meta.OK)
+	b.purges = false
+	b.leaseTime = 4 * meta.PeriodSpans * meta.SpanMillis
+	earlier := b.prepare(trashing(coming)...)
+	b.purges = true
+	purging := b.prepare()
+	b.apply(earlier, meta.OK)
+	fetches := b.apply(purging, meta.OK)
+	if fetches != 0 {
+		t.Errorf("the serial stage fetched %d times", fetches)
+	}
+	b.purges = false
+	view, _ := b.viewAfter(meta.NewestRules)
+	gauges := b.read(view, meta.Call{Request: meta.Request{Op: meta.OpUsage, Flags: meta.WithDetails}}).Gauges
+	if gauges.Lapsed != meta.PurgeWork+2*coming {
+		t.Errorf("%d records lapsed, want %d", gauges.Lapsed, meta.PurgeWork+2*coming)
+	}
 }

@@ -20,7 +20,7 @@ func (v *view) Read(call *meta.Call, handed variant.Plan, index int, dst []byte)
 		return v.readUnplanned(call, dst)
 	}
 	g := p.guesses[index]
-	if !g.Timed && p.readRules == v.clock.Rules && g.tx.HoldsAt(v.tick) {
+	if !g.Timed && g.tx.HoldsAt(v.tick) {
 		return append(dst, g.Reply...), nil
 	}
 	return v.read(g, p.pin, call, dst)

@@ -3,6 +3,7 @@ package lsm
 import (
 	"encoding/binary"
 	"testing"
+	"time"
 
 	"ledgerline/internal/core/variant"
 	"ledgerline/meta"
@@ -11,11 +12,7 @@ import (
 // viewAfter applies a round of the superuser's writes, which must succeed, and keeps its view to the end of the test.
 func (b *bench) viewAfter(rules meta.Rules, requests ...meta.Request) (variant.View, *variant.Results) {
 	b.Helper()
-	b.rounds++
-	round := &variant.Round{Number: b.rounds, Rules: rules}
-	for _, request := range requests {
-		round.Writes = append(round.Writes, meta.Call{Caller: meta.Caller{Name: "root", Admin: true}, Request: request})
-	}
+	round := b.nextRound(rules, requests)
 	out := new(variant.Results)
 	view, err := b.machine.Apply(round, nil, 0, out)
 	b.check(err)
@@ -28,17 +25,48 @@ func (b *bench) viewAfter(rules meta.Rules, requests ...meta.Request) (variant.V
 	return view, out
 }
 
-// expectRead guesses a read against the latest round, and answers it from a view.
-func (b *bench) expectRead(view variant.View, call meta.Call, want meta.Code) {
+// read guesses a read against the latest round, and answers it from a view.
+func (b *bench) read(view variant.View, call meta.Call) (reply meta.Reply) {
 	b.Helper()
 	calls := []meta.Call{call}
 	plan, err := b.machine.PrepareReads(calls)
 	b.check(err)
 	defer plan.Release()
-	reply, err := view.Read(&calls[0], plan, 0, nil)
+	encoded, err := view.Read(&calls[0], plan, 0, nil)
 	b.check(err)
-	if meta.Code(reply[0]) != want {
-		b.Errorf("%v, want %v", meta.Code(reply[0]), want)
+	b.check(reply.Decode(string(encoded)))
+	return reply
+}
+
+func (b *bench) expectRead(view variant.View, call meta.Call, want meta.Code) {
+	b.Helper()
+	got := b.read(view, call).Code
+	if got != want {
+		b.Errorf("%v, want %v", got, want)
+	}
+}
+
+func TestAReadFollowsTheClockOfItsView(t *testing.T) {
+	const second = int64(time.Second)
+	b := newBench(t)
+	b.viewAfter(meta.Rules7,
+		meta.Request{Op: meta.OpMkdir, Path: "/vault"},
+		meta.Request{Op: meta.OpMakeVault, Path: "/vault", RetainMode: meta.Compliance, Period: 99, TTL: 1000},
+		meta.Request{Op: meta.OpCreate, Path: "/vault/file", Mode: 0o644},
+	)
+	// The file settles after an outage, in which only wall time has passed.
+	b.leaseTime = 1000
+	b.wallTime = 50 * second
+	before, _ := b.viewAfter(meta.Rules7)
+	b.viewAfter(meta.Rules8)
+	b.wallTime = 200 * second
+	after, _ := b.viewAfter(meta.Rules8)
+	call := meta.Call{Request: meta.Request{Op: meta.OpStat, Path: "/vault/file"}}
+	for view, want := range map[variant.View]int64{before: 100 * second, after: 299 * second} {
+		got := b.read(view, call).Attr.RetainUntil
+		if got != want {
+			t.Errorf("retained until %d, want %d", got, want)
+		}
 	}
 }
 

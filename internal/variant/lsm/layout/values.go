@@ -311,9 +311,9 @@ func ParseArrival(value []byte) Arrival {
 	return Arrival{in.Uint(), in.Uint()}
 }
 
-// Encode returns the record.
-func (a Arrival) Encode(sequence uint64) []byte {
-	return NewWriter(16).Uint(sequence).Uint(a.Inode).Uint(a.Directory)
+// Append appends the record.
+func (a Arrival) Append(out Writer, sequence uint64) Writer {
+	return out.Uint(sequence).Uint(a.Inode).Uint(a.Directory)
 }
 
 // ParseUint reads a record that is one number: a name's shares, a move, the arrival count, or the length of a large xattr.

@@ -76,6 +76,8 @@ type History struct {
 	trashFront atomic.Pointer[layout.Key]
 	// rises has what the open round adds to each gauge.
 	rises map[layout.Gauge]int64
+	// arrived has the open round's arrivals, in order.
+	arrived []layout.Arrival
 	// recent belongs to the serial stage.
 	recent       *recent
 	reshaped     *reshaped

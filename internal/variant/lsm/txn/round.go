@@ -69,9 +69,7 @@ func (r *Round) Commit(tx *Tx, number uint64) {
 	for _, directory := range tx.moved {
 		r.applyMove(directory)
 	}
-	for _, arrival := range tx.arrived {
-		r.applyArrival(arrival)
-	}
+	r.history.arrived = append(r.history.arrived, tx.arrived...)
 	if len(tx.posts) > 0 {
 		r.applyPosts(tx)
 	}
@@ -162,6 +160,7 @@ func (r *Round) sortOwnKeys() {
 func (r *Round) End(changes *record.Batch) Snapshot {
 	h := r.history
 	r.putGauges()
+	r.putArrivals()
 	r.Base = layout.ParseGlobals(h.live.Get(layout.Globals.Of(0))).Base
 	h.publish(new(r.round))
 	h.live.Unlock()

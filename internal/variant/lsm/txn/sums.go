@@ -142,10 +142,28 @@ func (tx *Tx) RecordArrival(inode, directory uint64) {
 	tx.arrived = append(tx.arrived, layout.Arrival{Inode: inode, Directory: directory})
 }
 
-func (r *Round) applyArrival(arrival layout.Arrival) {
-	count := layout.ParseUint(r.history.live.Get(layout.Arrivals.Of(0))) + 1
+// putArrivals makes the round's arrival records and their changes in one piece each, and sets the count once. No write reads either.
+func (r *Round) putArrivals() {
+	const usualBytes = 16
+	h := r.history
+	if len(h.arrived) == 0 {
+		return
+	}
+	count := layout.ParseUint(h.live.Get(layout.Arrivals.Of(0)))
+	values := layout.NewWriter(usualBytes * len(h.arrived))
+	changes := make([]change, len(h.arrived))
+	for i, arrival := range h.arrived {
+		count++
+		start := len(values)
+		values = arrival.Append(values, count)
+		changes[i].set(h, layout.ArrivalKey(count), nil, slices.Clip(values[start:]))
+		h.warmPlace(changes[i].hash)
+	}
+	for i := range changes {
+		r.apply(&changes[i])
+	}
 	r.put(layout.Arrivals.Of(0), nil, layout.Writer(nil).Uint(count))
-	r.put(layout.ArrivalKey(count), nil, arrival.Encode(count))
+	h.arrived = h.arrived[:0]
 }
 
 // Free frees the retry records of a write that is run in the serial stage. That stands whatever the answer, so it is done at once, and the run sees the result.
