@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ledgerline/client/archive"
+	"ledgerline/meta"
 )
 
 func init() {
@@ -17,20 +18,25 @@ func init() {
 		Long: `Copy a local file or tree into the archive, with its attributes and links. REMOTE is the copy's own path.
 
 A file gets its name only once it is whole. What is there already is left alone, so running
-the command again resumes it. A tree replaces files that differ only if LOCAL ends with a slash.`,
+the command again resumes it. A tree replaces files that differ only if LOCAL ends with a slash.
+With --manifest, a BagIt bag is checked whole, and nothing of it is deposited unless it is valid.`,
 		SuggestFor:        []string{"cp", "copy", "upload"},
 		Example:           "  ledgerline put scans /deeds/1871\n  ledgerline put bag /bags/0042 --manifest bag",
 		GroupID:           namespaceGroup,
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: completeCopy(1),
 	}
-	manifest := cmd.Flags().String("manifest", "", "deposit only files that match a `FILE` of sha256sum or its kin, or a bag's manifest; name any that it lacks or that are missing")
+	var manifests repeated
+	cmd.Flags().Var(&manifests, "manifest", "deposit only files that match a `FILE` of sha256sum or its kin, and name the others; or check a whole bag first, by its folder")
 	trustTimes, openStore := trustTimesFlag(cmd), storeFlag(cmd)
 	progressFlag(cmd)
 	root.AddCommand(writing(cmd, func(in *invocation) (err error) {
 		deposit := &archive.Deposit{Session: in.session, TrustTimes: *trustTimes}
-		if *manifest != "" {
-			deposit.Manifest, err = archive.ReadManifest(*manifest, in.args[0])
+		if len(manifests) > 1 {
+			return advised{fmt.Errorf("%w: give --manifest once; a bag's folder stands for all of its manifests", meta.Invalid)}
+		}
+		if len(manifests) == 1 {
+			deposit.Manifest, err = archive.ReadManifest(manifests[0], in.args[0])
 		}
 		if err == nil {
 			deposit.Store, err = openStore(in.ctx, in.Client)

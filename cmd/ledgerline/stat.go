@@ -7,6 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ledgerline/client/archive"
+	"ledgerline/client/walk"
 	"ledgerline/meta"
 )
 
@@ -28,6 +30,9 @@ func init() {
 			}
 			f := fileOf(path, attr)
 			f.InheritedHolds, err = in.InheritedHolds(in.ctx, attr)
+			if err == nil {
+				f.Part, err = archive.IsPart(in.ctx, in.Bulk(), &walk.Entry{Attr: *attr, Depth: meta.MaxSteps})
+			}
 			if err != nil {
 				return err
 			}
@@ -59,7 +64,7 @@ func describeFile(f fileRecord, a *meta.Attr) string {
 	add(true, "changed", "%s", f.Ctime.Format(time.RFC3339Nano))
 	add(f.Xattrs != 0, "xattrs", "%d", f.Xattrs)
 	add(f.RetainMode != "", "retained", "until %s (%s)", f.RetainUntil.Format(time.RFC3339), f.RetainMode)
-	add(f.DefaultMode != "", "default", "retention for %s (%s), which bars deposits under rules 6; %s clears it", time.Duration(f.DefaultPeriodS)*time.Second, f.DefaultMode, clearDefaults)
+	add(f.DefaultMode != "", "default", "retention for %s (%s), which bars deposits; %s clears it", time.Duration(f.DefaultPeriodS)*time.Second, f.DefaultMode, clearDefaults)
 	for _, hold := range f.Holds {
 		add(true, "hold", "%s", printable(hold))
 	}
@@ -68,6 +73,7 @@ func describeFile(f fileRecord, a *meta.Attr) string {
 	}
 	unsettled := a.Type != meta.TypeDirectory && f.RetainMode == ""
 	add(unsettled && len(f.InheritedHolds) > 0, "", "a directory's hold covers a later or empty deposit once that has settled")
+	add(f.Part, "part", "yes: its deposit is under way or broke off, so the vault does not lock it")
 	add(f.Watched, "watched", "yes")
 	return strings.Join(lines, "\n")
 }

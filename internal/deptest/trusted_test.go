@@ -36,7 +36,7 @@ func TestTrustedCodeLinksOnlyPinnedModules(t *testing.T) {
 		"internal/daemon/process": everyNode,
 		"internal/core/monitor":   everyNode + monitorOnly,
 		"internal/daemon/gateway": everyNode + gatewayOnly,
-		"internal/daemon/warden":  everyNode + wardenOnly,
+		"internal/daemon/warden":  everyNode + wardenOnly + monitorOnly, // it reads its monitors' logs, to refuse an older cell
 		"cmd/ledgerlined":         everyNode + monitorOnly + gatewayOnly + wardenOnly,
 	} {
 		for _, module := range modulesOf(t, "ledgerline/"+trusted) {
