@@ -303,6 +303,35 @@ Only views noted gaps. So each guess, and each second run, of a call by number p
 
 The trash already had a front that standbys keep, and the live tables keep nothing of a deleted handle.
 
+## Rules 8
+
+The branches for rules 5 and 6 are gone. The store's format did not change: the table `v` lies in the tree of live records, and only a round of rules 8 puts one.
+
+| Rule | Choice | Why |
+|---|---|---|
+| Arrivals | They are live records, in an array by slot. A commit only lists them, and the end of the round puts them and the count. | No write reads them, so renames do not conflict and nothing is fetched. The plain maps would have lost their quick answer for absent records. The array takes 3 MB, and a full table about 2 MB more. |
+| Freeing | A guess assumes that it is admitted, and its commit frees. A second run frees at once, outside its transaction. | Freeing stands after a refusal, which drops a transaction's effects. It only makes room, except that it may empty the write's own slot, so the check counts that slot as empty. |
+| The lowest IDs | A session with over 16 records gets a sorted list of their IDs when a write first frees any, and loses it at 8. | Records lie by slot, which is not the order of their IDs. Clients that never free pay one test of a field. |
+| The switch | The gauge is one of the settings. | Each round tests a field, and a last end reads no record. |
+| The purge's allowance | The rehearsal adds two records for each write that is planned and not yet applied. | Without that the serial stage fetched the rest, as `TestAPurgeIsRehearsedForTrashThatIsStillToCome` shows. Always fetching the most would read nine times what a quiet purge needs. |
+| A reach | It seeks from parent to parent, and stops at the limit. | The links in one parent cost nothing, and gaps already cover the deleted ones. |
+
+With 12,000 links, removing the oldest and adding one by number took 4 reads and 37 allocations a call. Removing links between holds and their release took 1 and 48.
+
+A read used to be run again if its view had other rules than its guess. Under rules 7 and 8 only a read that looks at the clock can differ, and that is run again anyway, so the mechanism went.
+
+| µs of `Apply` for a `Rename`: the median of 600 rounds of 250, three runs each on a busy machine | Rules 7 | Rules 8 |
+|---|---|---|
+| Each commit puts its arrival and the count | 1.49; 1.70; 1.64 | 2.65; 2.93; 2.68 |
+| The end of the round puts them all | 1.63; 1.53; 1.58 | 1.86; 2.10; 2.04 |
+
+Wrong guesses:
+
+- **That arrivals could be put as moves are.** Moves are rare. The first row above is that version.
+- **That a purge is behind only if it has used its whole allowance.** The schedule still asks about `PurgeWork`, and the suite caught it.
+
+Freeing was not timed, and the gate was not run. A session's records are a list by slot, so freeing one of a thousand still moves the later ones, as putting one always has.
+
 ## What still misses
 
 - The purge and the exchange passed in the last run at 100 million files, but took 0.6 to 2.5 ms, and 65 to 120 µs, in six before it. At 1 million they take 0.5 ms and 29 µs. The gate counts the whole process, and flushes
@@ -312,7 +341,6 @@ The trash already had a front that standbys keep, and the live tables keep nothi
   Long names are stored as they are, and 101 and 103 took 171 and 157 bytes of disk.
 - The disk figure is that of a fresh fill. Old values may add a half before the oldest run is merged, and more while that goes on. A page costs a read for each run that has some of its directory, so one that is written to all the time costs more than three.
 - The *first* scan over a long stretch of deletions still steps over all of them, about 70 ns each, and so is not bounded by 2 ms. Gaps are lost with the machine, and past 32,768 of them.
-- Under rules 5 and 6, a heavy request for an orphan by number passes all its ended holders. Rules 7 bound that at 512.
 - Indexes, about 0.4 bytes a file, always stay in memory, and so are not bounded by `MemoryBytes`. Filters are: past a quarter of it, the oldest run does without, and a missing name costs a read.
 - With every live table at its limit at once those took 1.1 GB, before they became open tables.
 - A page of 100 entries costs over 100 µs in all, which is most of `browse`.
