@@ -16,12 +16,13 @@ import (
 // A bench is a machine whose rounds are stored only when the test says so.
 type bench struct {
 	*Machine
-	t        *testing.T
+	t        testing.TB
+	rules    meta.Rules
 	round    uint64
 	unstored record.Batch
 }
 
-func newBench(t *testing.T) *bench {
+func newBench(t testing.TB) *bench {
 	dir := t.TempDir()
 	tree := must(store.Open(variant.Options{Dir: dir, MemoryBytes: 64 << 20, Reader: pagecache.New(dir)}))
 	m := NewMachine(tree, NewLedger(), Config{Routes: 64, Lanes: 1, MinAhead: 256}, 0, 0)
@@ -29,7 +30,7 @@ func newBench(t *testing.T) *bench {
 		m.Stop()
 		must(0, tree.Close())
 	})
-	return &bench{Machine: m, t: t}
+	return &bench{Machine: m, t: t, rules: meta.NewestRules}
 }
 
 func callsOf(requests ...meta.Request) (calls []meta.Call) {
@@ -44,7 +45,7 @@ func (b *bench) apply(writes ...meta.Request) []meta.Reply {
 	b.t.Helper()
 	b.round++
 	var results variant.Results
-	must(b.Apply(&variant.Round{Number: b.round, Rules: meta.NewestRules, Writes: callsOf(writes...)}, nil, 0, &results)).Release()
+	must(b.Apply(&variant.Round{Number: b.round, Rules: b.rules, Writes: callsOf(writes...)}, nil, 0, &results)).Release()
 	b.unstored = append(b.unstored, results.Changes...)
 	replies := make([]meta.Reply, len(writes))
 	for i := range replies {
@@ -55,6 +56,18 @@ func (b *bench) apply(writes ...meta.Request) []meta.Reply {
 		must(0, replies[i].Decode(string(reply)))
 	}
 	return replies
+}
+
+// applyPlanned returns the answer to the first write, and how many records the serial stage had to fetch.
+func (b *bench) applyPlanned(writes ...meta.Request) (code meta.Code, fetches int) {
+	b.round++
+	round := &variant.Round{Number: b.round, Rules: b.rules, Writes: callsOf(writes...)}
+	p := must(b.Prepare(round))
+	defer p.Release()
+	var results variant.Results
+	must(b.Apply(round, p, 0, &results)).Release()
+	b.unstored = append(b.unstored, results.Changes...)
+	return meta.Code(results.Reply(0)[0]), results.Fetches
 }
 
 func (b *bench) checkpoint() {
