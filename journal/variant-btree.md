@@ -346,6 +346,35 @@ The leaves are checked before each write too, since a write beyond a lost end wo
 
 Times are not compared, since a backup program may change those of a sound store. A checkpoint costs about five more system calls, and an extent three. The tests are in `store/traces_test.go`.
 
+## Rules 8
+
+Rules 5 and 6 are gone, and the store's format is unchanged. A watch record without a slot is still decoded, so that a copy which returns with such a store can open it and be resynced.
+The work was done from the text alone, and the suite passed at the first run. The options that lost below were weighed on paper, and not built.
+
+| Rule | Choice | What lost |
+|---|---|---|
+| Arrivals | They are in memory, in sheets of 1,024 that are only appended to. A view shares them without a lock, and a new machine takes over the standby's sheets and copies one. | The moves' map and single slice would take 131,072 lookups at `Start`, and copy 2 MB in the serial stage whenever the slice grew. Records in the tree would cost each rename two edits, and `Moves` the disk. |
+| Their order | An arrival goes on the write's bill, which is paid in turn. So renames still run in lanes. | Making every rename wait for its turn. |
+| Freeing | A session gets an ordered set of its IDs at its first `Unanswered`. A deleted record leaves a vacant cell, which the same slot or a neighbour takes again, and cells are packed once over half are vacant. | Walking up from the floor has no bound, since IDs may jump. Deleting from the sorted slice moves up to 48 KB for each record. |
+| Freeing in lanes | A write that ran ahead frees at its turn. A later write of the stretch whose ID is below that `Unanswered` waits for its own turn, since it may be stale by then. | Making every such write wait, which would take lanes from plain gRPC clients. |
+| A record that its own round frees | It must not be among the changes. Retry records are still reported as they change, with a list of those edits. Only a round that frees a record of its own lease time reads that list, and filters its changes. | A map of old values, which every write would pay for. |
+| The reach | One cursor skips from parent to parent, and stops at the request's limit. A plan counts it under any rules, since its round may be the switch. | Walking every backlink, as the spread does: one directory may have tens of thousands. |
+| The purge's allowance | A plan fetches for twice the rise that it sees, and 128 more, since rounds that it cannot see will put records too. | Always fetching the most, which is nine times the least. |
+
+A `Rename` that retains or holds, and an operator's `Override` on the mode or group of a member, run by themselves, as `Retain` does. They change directories of other lanes.
+
+`BenchmarkRename` in `rules` plans and applies 300,000 renames, 100 to a round. These are processor µs a rename for the whole process, from three runs of each in turn (*busy*).
+
+| Before, rules 7 | After, rules 7 | After, rules 8 |
+|---|---|---|
+| 17.5, 10.2, 17.6 | 10.7, 11.1, 17.1 | 11.0, 17.5, 17.7 |
+
+Every program ran at one of two speeds, so this shows only that the cost is small beside that noise. The fast runs differ by 8%, and the slow ones by 4%.
+
+**Linking by number among removed links** needed no change: the gaps of "Walks over deleted records" cover it, and the reach too. Each of a file's links, with names of 200 bytes, was removed, and a new one was made at the far end by its number.
+A pair took 207 µs of processor time with 5,000 links and 142 with 50,000, in one run with 500 pairs to a round (*busy*). The last `Link` of each round passed one deletion. **Each such `Link` still makes one fetch in the serial stage**, because its plan gives up at the run of deletions or is overtaken by them.
+The tests are in `rules/reach_test.go`, `rules/retries_test.go` and `rules/arrivals_test.go`. They count deletions, fetches and cells.
+
 ## What went wrong
 
 The suite passed at the first run, and the gate then made a listing panic. A fence between two directories can be shorter than a key's number,
