@@ -324,3 +324,43 @@ The tests are in `rules/gaps_test.go` and `store/hollow_test.go`. A gap may now 
 
 What is left: the first scan over a fresh row of deletions passes it once, as does a scan whose gap has left the ring of 256 or the history. Such a row lasts until its checkpoint is stored and its pages are rewritten.
 Under rules 5 and 6 a heavy call on an orphan still visits its ended holders until it meets another, since those rules make the answer depend on all of them. Rules 7 stop at 513.
+
+## Rules 8
+
+Rules 5 and 6 are gone, and `isVersion8` marks each difference from rules 7. The store's files are as they were. The times below come from a throwaway loop over `Apply`, with plans, on 4 cores of a crowded machine:
+500 rounds of 200 writes, three turns of each kind. The gate was not run.
+
+| The serial stage, µs a write | Without | With |
+|---|---|---|
+| A `Rename`, under rules 7 and 8 | 2.51, 2.11, 2.61 | 2.68, 2.83, 2.33 |
+| A `Nonce` in a session, whose `Unanswered` frees one record | 0.90, 0.96, 0.91 | 1.96, 2.02, 1.96 |
+
+**Freeing** changes three records where a write changed one, which is presumably most of its microsecond. It is done as a write is emitted, and the two rows about retry units moved there too.
+An earlier write's freeing can only make a later one stale, so that one is admitted again, and no run is cut. Cutting at a session's second write was the alternative, and would give a busy client runs of one.
+
+The lowest IDs come from a **ledger**: a session's IDs and units in falling order, made by one scan when it first sends `Unanswered`. Two other ways were weighed and not built. Probing the slots from the floor on misses
+the records that a raised floor has left behind, and costs 1,024 lookups for sparse IDs. An index for every session would cost the clients that never free. A new ID moves the lines below it, which is at most 16 KB, for a client that frees nothing.
+
+**Arrivals** are put without reading their slot, and their count once a round. Their table is pinned, so `Moves` never waits for the disk. **A reach** is counted once, when its write is checked, and keeps its ways for the effects.
+A plan counts it too, without notes, as it does a spread. A plan cannot know a purge's allowance, so it reads for the one that the gauges show, and only loads the pages for the greatest.
+
+## Leads
+
+RN2 cost this variant its seat. **The wrong guess** was that links at the far end broke the gaps. They held, and a `SetAttr` in place of the `Link` passed as many keys. The fault was in the constants.
+A scan passed 21 keys before it looked for a gap, and left a new one only after 128, so every call passed over 100. A key was priced at 4 changes of the history, and with names of 200 bytes took about 0.6 µs.
+
+A scan now finds a gap by the hash of its start, before it reads anything, and renews that **lead** whenever it has passed a key. A key is priced at 32 changes. The ring remains for gaps in the middle of a scan.
+A lead lapses once the history has dropped the change at which its keys were last met. Otherwise one whose keys the store has long forgotten would be checked against every change for ever.
+
+| | Before | After |
+|---|---|---|
+| 50,000 pairs of `Unlink` and `Link` by number, 250 a round, a checkpoint every 10 and 100 rounds: keys passed by the serial stage | 5.2 million, both | 54,990 and 50,740 |
+| Its seconds | 3.8, 5.9 | 1.1, 1.3 |
+| Its longest round, ms | 43, 98 | 14, 12 |
+| The longest plan, ms | 61, 224 | 17, 20 |
+| 50 counts of a reach of 31 parents, 30 of them behind 100 deleted links: keys passed | 150,000 | at most 3,100 |
+
+Each time is from one run. The new price was not measured apart from the leads. Every scan now pays one hash and one load, which was not measured either.
+A list of each busy file's parents, kept by the serial stage, was weighed. It would have helped neither views nor listings.
+
+What is left: the first scan of a fresh row passes it once in each stage. A lead is checked against all changes since its last use, so a count of many parents under load pays that for each of them, up to the price of passing their keys.

@@ -24,4 +24,4 @@ Each variant's page names its tests, which count work. The limit "holders beyond
 
 ## Attacked
 
-1.6 million writes removed and remade the same names, links and trash through kills, promotions and rebuilds, also on stores of both earlier releases, and no answer was wrong. Links by number still cost pagelog its seat (RN2, a known issue).
+1.6 million writes removed and remade the same names, links and trash through kills, promotions and rebuilds, also on stores of both earlier releases, and no answer was wrong. Links by number still cost pagelog its seat ([RN2](RN2-links-by-number.md)).
