@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"iter"
 	"time"
 
@@ -12,9 +11,6 @@ import (
 
 	"ledgerline/meta"
 )
-
-// ErrNoTrash says that a cell has yet to be switched to rules 6.
-var ErrNoTrash = fmt.Errorf("%w: the cell has no trash before `ledgerline switch-rules 6`", meta.Invalid)
 
 // Gauges returns the figures of one cell's trash, and the room that the caller uses there.
 func (c *Client) Gauges(ctx context.Context, cell int) (*meta.Gauges, error) {
@@ -25,9 +21,6 @@ func (c *Client) Gauges(ctx context.Context, cell int) (*meta.Gauges, error) {
 	reply, err := k.do(ctx, nil, &meta.Request{Op: meta.OpUsage, Flags: meta.WithDetails})
 	if err != nil {
 		return nil, err
-	}
-	if reply.Gauges == nil {
-		return nil, ErrNoTrash
 	}
 	return reply.Gauges, nil
 }
@@ -41,14 +34,28 @@ func (b *Bulk) Gauges(ctx context.Context, cell int) (gauges *meta.Gauges, err e
 	return gauges, err
 }
 
-// RecordsEveryOverwrite reports whether a cell's rules keep all former contents for the whole period, an empty file's too.
-func (c *Client) RecordsEveryOverwrite(ctx context.Context, cell int) (bool, error) {
-	k, err := c.cell(cell)
+// RootHistory returns one cell's own root, and its history. That is nil under rules 7.
+func (b *Bulk) RootHistory(ctx context.Context, cell int) (root meta.Attr, history *meta.History, err error) {
+	k, err := b.client.cell(cell)
 	if err != nil {
-		return false, err
+		return root, nil, err
 	}
-	status, _, err := k.survey(ctx)
-	return meta.Rules(status.GetRules()) > meta.Rules6, err
+	err = b.persist(ctx, 1, func() error {
+		stat, err := k.do(ctx, nil, &meta.Request{Op: meta.OpStat})
+		if err != nil {
+			return err
+		}
+		root = stat.Attr
+		usage, err := k.do(ctx, nil, &meta.Request{Op: meta.OpUsage, Flags: meta.WithHistory})
+		if errors.Is(err, meta.Invalid) { // which is how rules 7 answer that flag
+			return nil
+		}
+		if err == nil {
+			history = usage.History
+		}
+		return err
+	})
+	return root, history, err
 }
 
 // SetTrashPeriod sets how long every cell keeps what is removed or overwritten from now on. The shortest is 168 ms.
@@ -181,13 +188,9 @@ func (q TrashQuery) Beneath(directory *meta.Trashed) TrashQuery {
 	return TrashQuery{Cell: meta.CellOf(directory.Attr.Inode), Directory: directory.Attr.Inode, Way: append(q.Way[:len(q.Way):len(q.Way)], directory.TrashKey)}
 }
 
-// EachTrashed visits every record of every cell that has a trash, until a visit fails. It is for administrators.
+// EachTrashed visits every record of every cell, until a visit fails. It is for administrators.
 func (b *Bulk) EachTrashed(ctx context.Context, visit func(*meta.Trashed) error) error {
 	for cell := range b.client.cells() {
-		_, err := b.client.Gauges(ctx, cell)
-		if errors.Is(err, ErrNoTrash) {
-			continue
-		}
 		for t, err := range b.Trash(ctx, TrashQuery{Cell: cell}, 0) {
 			if err == nil {
 				err = visit(t)

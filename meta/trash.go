@@ -101,8 +101,10 @@ type Trashed struct {
 	Attr Attr
 	// Shared says that it has had several names at once, so that other records may be of the same inode.
 	Shared bool
-	// IsPart says that it was a deposit in a vault which its writer had not finished.
-	IsPart bool
+	// InVault says that it was in one, and IsPart that it was a deposit there which its writer had not finished.
+	InVault, IsPart bool
+	// IsFinished says that it was in one, and had been closed or locked. A deposit that is neither this nor a part may be either.
+	IsFinished bool
 	// Opened and Overwritten are those of History, as they were then.
 	Opened      int64
 	Overwritten uint64
@@ -130,7 +132,7 @@ func TrashReply(records []Trashed, more bool, cursor uint64) []byte {
 func (t *Trashed) appendNode(to []byte) []byte {
 	a := &t.Attr
 	parts := uint64(digestPart | locatorPart | smallPart | targetPart | devicePart | largePart | overwrittenPart | openedPart)
-	if t.IsPart {
+	if t.InVault || t.IsPart {
 		parts |= memberPart
 	}
 	if t.Shared {
@@ -143,8 +145,13 @@ func (t *Trashed) appendNode(to []byte) []byte {
 	for _, x := range a.SmallXattrs {
 		to = appendTexts(to, x.Name, x.Value)
 	}
-	if t.IsPart {
+	switch {
+	case t.IsPart:
 		to = appendNumbers(to, 0, stateAbandoned)
+	case t.IsFinished:
+		to = appendNumbers(to, 0, stateClosed)
+	case t.InVault:
+		to = appendNumbers(to, 0, statePlain)
 	}
 	if t.Shared {
 		to = appendNumbers(to, a.Nlink)
@@ -249,8 +256,13 @@ const (
 	openedPart
 )
 
-// stateAbandoned is the state of a vault's member that is only a part.
-const stateAbandoned = 2
+// These are the states of a vault's member. An abandoned one is only a part.
+const (
+	statePlain = iota
+	stateFixed
+	stateAbandoned
+	stateClosed
+)
 
 func (r *reader) node(t *Trashed) {
 	a := &t.Attr
@@ -284,7 +296,8 @@ func (r *reader) part(part uint64, t *Trashed) {
 		r.u64()
 	case memberPart:
 		r.u64()
-		t.IsPart = r.byte() == stateAbandoned
+		state := r.byte()
+		t.InVault, t.IsPart, t.IsFinished = true, state == stateAbandoned, state == stateFixed || state == stateClosed
 	case linksPart:
 		a.Nlink = r.u64()
 	case targetPart:

@@ -13,9 +13,7 @@ import (
 )
 
 const (
-	// A stage takes rounds until they hold batchBytes, so that replies keep
-	// flowing while it catches up, and at most batchRounds, which fit one vote.
-	batchBytes  = 48 << 10
+	// A stage takes at most batchRounds, which fit one vote.
 	batchRounds = 128
 	// stuckTicks is how long a machine may take to stop. A holder that is overtaken keeps its
 	// process, and would be of no use as a standby for as long as its last round hung.
@@ -51,7 +49,7 @@ type seat struct {
 	toPrepare, preparing []*step
 	laneBusy             [prepareLanes]bool
 	toExecute            execution
-	toRead, toJournal    stage
+	toJournal            stage
 	// These count the calls and the weight of the rounds that a lane has been given, until they are released.
 	plannedCalls  int
 	plannedWeight meta.Weight
@@ -94,14 +92,10 @@ type stage struct {
 	busy    bool
 }
 
-// take returns the next batch of at most so many rounds, if the worker is free.
-func (s *stage) take(most int) []*step { return s.takeFirst(min(batchLength(s.waiting), most)) }
-
-// takeAll is for the journal. A sync costs about the same whatever it holds, so
+// takeAll returns the next batch, if the worker is free. A sync costs about the same whatever it holds, so
 // with batches of a bounded size a slow disk would limit the rate as well as add a wait.
-func (s *stage) takeAll() []*step { return s.takeFirst(min(len(s.waiting), batchRounds)) }
-
-func (s *stage) takeFirst(length int) []*step {
+func (s *stage) takeAll() []*step {
+	length := min(len(s.waiting), batchRounds)
 	if s.busy || length == 0 {
 		return nil
 	}
@@ -116,13 +110,6 @@ func sizeOf(steps []*step) (bytes int) {
 		bytes += step.size
 	}
 	return bytes
-}
-
-func batchLength(waiting []*step) (n int) {
-	for size := 0; n < min(len(waiting), batchRounds) && size < batchBytes; n++ {
-		size += waiting[n].size
-	}
-	return n
 }
 
 func (s *seat) started(machine variant.Machine, from *wire.Certificate) {
@@ -140,13 +127,13 @@ func (s *seat) started(machine variant.Machine, from *wire.Certificate) {
 func (s *seat) stop() {
 	s.next = 0
 	s.toExecute.halted.Store(true)
-	if s.stopping || s.machine == nil || slices.Contains(s.laneBusy[:], true) || s.toExecute.jobs > 0 || s.toRead.busy || s.toJournal.busy || s.placed.busy() {
+	if s.stopping || s.machine == nil || slices.Contains(s.laneBusy[:], true) || s.toExecute.jobs > 0 || s.toJournal.busy || s.placed.busy() {
 		return
 	}
 	s.stopping = true
 	s.dropPreviews()
 	s.toExecute.withdraw()
-	unreleased := slices.Concat(s.preparing, s.toExecute.waiting, s.toRead.waiting)
+	unreleased := slices.Concat(s.preparing, s.toExecute.waiting)
 	s.executing.Do(func() error {
 		for _, step := range unreleased {
 			step.release()
@@ -184,7 +171,6 @@ func (s *seat) flush() {
 	}
 	s.passPrepared()
 	s.passExecuted()
-	s.startReading()
 	s.startPlacedReads()
 	s.startJournaling()
 	s.conclude()

@@ -36,7 +36,7 @@ type Note interface {
 type noted struct {
 	rejoin.Note
 	// ProvenAt is the note's folder again if the monitor was proven. It is no mere flag,
-	// since an instance of the last release would leave that standing.
+	// since an instance of an older release would leave that standing.
 	ProvenAt rejoin.Folder
 	// Stints has that in which the monitor was last admitted, and the latest of its peers.
 	Stints rejoin.Stints
@@ -415,9 +415,6 @@ func (j *joiner) obstacle() string {
 		// With enough witnesses it only waits for their second answers, and no log is empty.
 		return self + " has an empty log, and so has another monitor: run `ledgerline recover`, " +
 			"or `ledgerline admit --accept-loss` if the log that is left is known to be current"
-	case hindrance == rejoin.Demoted:
-		return fmt.Sprintf("%s waits for %s, which a demoted monitor cannot stand in for: "+
-			"if that machine is lost, replace it and run `ledgerline recover`", self, missing)
 	case missing == "" || !j.waits():
 		return self + " has no leader"
 	case hindrance == rejoin.Loss:

@@ -288,6 +288,15 @@ func (c *Cell) Follow(rules meta.Rules) {
 	c.rules = rules
 }
 
+// Restore gives the cell other records, as if it had been upgraded with them. It comes before any client.
+func (c *Cell) Restore(records record.Batch) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	store := model.New()
+	_ = store.Load(records) // the model's never fails
+	c.machine = store.NewMachine(0, 0)
+}
+
 // Skip moves the lease time of the rounds to come on.
 func (c *Cell) Skip(d time.Duration) {
 	c.mu.Lock()
@@ -297,6 +306,9 @@ func (c *Cell) Skip(d time.Duration) {
 
 // Interpose runs a write just before the bundle whose fate is being decided. Only the function given to Decide may call it.
 func (c *Cell) Interpose(write meta.Call) { c.apply([]meta.Call{write}) }
+
+// InterposeSwitch is Follow for the function given to Decide. The bundle whose fate is being decided has the new rules.
+func (c *Cell) InterposeSwitch(rules meta.Rules) { c.rules = rules }
 
 // Plant runs a write that passes no gateway. It is for any caller but the function given to Decide.
 func (c *Cell) Plant(write meta.Call) {
