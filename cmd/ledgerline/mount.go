@@ -28,8 +28,8 @@ certificate's user. Other machines see a file's new contents once it is closed o
 synced. Contents are kept in the store that the cluster names, and the mount does
 not start unless it can reach that store.
 
-Linux tells only root's mount of sync and syncfs, from 6.18 on. Any other mount
-saves a file at each write, which is slow, unless it has --ignore-syncfs.
+Linux tells only root's mount of sync and syncfs, from 6.18 on. On any other,
+those save no file that is still open. With "-o sync" each write is saved.
 
 To mount in the background, or from /etc/fstab, install this program under the name
 /sbin/mount.ledgerline too, and run "mount -t ledgerline CLIENT.TOML DIR".`,
@@ -56,8 +56,8 @@ type mounter struct {
 	// options has the value of each -o.
 	options []string
 	// sloppy says to pass over the options that are unknown.
-	sloppy                         bool
-	readOnly, noExec, ignoreSyncfs bool
+	sloppy                 bool
+	readOnly, noExec, sync bool
 	// log is nil unless an option names a file.
 	log io.Writer
 }
@@ -68,7 +68,8 @@ func newMounter(cmd *cobra.Command) *mounter {
 	// then miss another client's confirmed write. Turn it on where no other client changes the tree, or where that delay does no harm,
 	// and never for SQLite (journal/mount.md).
 	m.cache = durationFlag(cmd, "cache", 0, "reuse names and attributes for this long, and so miss other clients' latest changes")
-	m.flags.BoolVar(&m.ignoreSyncfs, "ignore-syncfs", false, "where Linux does not pass syncfs on, let it succeed without saving, and do not save at each write")
+	m.flags.Bool("ignore-syncfs", false, "has no effect")
+	m.flags.MarkHidden("ignore-syncfs")
 	m.flags.StringArrayVarP(&m.options, "options", "o", nil, "a `LIST` as in /etc/fstab: "+mountOptionNames)
 	return m
 }
@@ -84,7 +85,7 @@ func (m *mounter) serve(ctx context.Context, dir string, log io.Writer, ready fu
 	if err != nil {
 		return advise(err)
 	}
-	options := mount.Options{Cache: max(*m.cache, 0), ReadOnly: m.readOnly, NoExec: m.noExec, IgnoreSyncfs: m.ignoreSyncfs, Log: slog.New(slog.NewTextHandler(log, nil))}
+	options := mount.Options{Cache: max(*m.cache, 0), ReadOnly: m.readOnly, NoExec: m.noExec, Sync: m.sync, Log: slog.New(slog.NewTextHandler(log, nil))}
 	mounted, err := mount.Start(ctx, dir, c, store, options)
 	if err != nil {
 		return advise(err)

@@ -8,13 +8,13 @@ import (
 	"strings"
 )
 
-const mountOptionNames = "ro, rw, noexec, exec, ignore-syncfs, cache=TIME, store=ADDRESS, log=FILE, env.NAME=VALUE"
+const mountOptionNames = "ro, rw, noexec, exec, sync, async, cache=TIME, store=ADDRESS, log=FILE, env.NAME=VALUE"
 
 var (
 	// mountOption matches one of a list. A comma within quotes does not end it.
 	mountOption = regexp.MustCompile(`("[^"]*"|[^,])+`)
 	// idleOption matches the names that are for mount(8) or systemd, ask for what always holds, or are about the atime, which no read changes.
-	idleOption = regexp.MustCompile(`^(defaults|(no)?auto|nofail|_netdev|(no)?(users?|owner|group)|comment|[xX]-.*|nosuid|nodev|async|(no)?(|dir|rel|strict)atime|(no)?lazytime)$`)
+	idleOption = regexp.MustCompile(`^(defaults|(no)?auto|nofail|_netdev|(no)?(users?|owner|group)|comment|[xX]-.*|nosuid|nodev|ignore-syncfs|(no)?(|dir|rel|strict)atime|(no)?lazytime)$`)
 )
 
 // applyOptions lets a later option override an earlier one, as mount(8) does.
@@ -36,8 +36,8 @@ func (m *mounter) applyOption(name, value string, hasValue bool) (err error) {
 		m.readOnly = name == "ro"
 	case !hasValue && (name == "noexec" || name == "exec"):
 		m.noExec = name == "noexec"
-	case !hasValue && name == "ignore-syncfs":
-		m.ignoreSyncfs = true
+	case !hasValue && (name == "sync" || name == "async"):
+		m.sync = name == "sync"
 	case hasValue && (name == "cache" || name == "store"):
 		err = m.flags.Set(name, value)
 	case hasValue && name == "log":

@@ -6,6 +6,7 @@ import (
 	"os"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -139,5 +140,65 @@ func TestAMergeKeepsALaterMtimeWhateverSaveCameWithIt(t *testing.T) {
 		if after := must(os.Stat(other.Name())).ModTime(); after.Equal(theirs) != c.stands {
 			t.Errorf("%+v: it was dated %v, and is now %v", c, theirs, after)
 		}
+	}
+}
+
+func TestAMergeKeepsARecentMtimeThatWasSetAfterAnySave(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	saves := map[string]func(name string) *os.File{
+		"replacing": func(name string) *os.File {
+			r.ok(here.write(name, "...."))
+			return r.openWith(there.path(name), os.O_WRONLY|os.O_TRUNC)
+		},
+		"filling": func(name string) *os.File {
+			r.ok(here.write(name, ""))
+			return r.open(there.path(name))
+		},
+		"another's": func(name string) *os.File {
+			r.ok(errors.Join(here.write(name, "...."), os.Chmod(here.path(name), 0o666)))
+			return r.openAs(1000, there.path(name), os.O_WRONLY)
+		},
+		"first": func(name string) *os.File { return r.open(there.path(name)) },
+	}
+	setters := map[string]func(path string) error{
+		"second": func(path string) error { return os.Chtimes(path, time.Time{}, time.Now().Truncate(time.Second)) },
+		"exact": func(path string) error {
+			return os.Chtimes(path, time.Time{}, time.Now().Truncate(time.Microsecond).Add(1))
+		},
+		"none": func(string) error { return nil },
+	}
+	for kind, open := range saves {
+		for setter, set := range setters {
+			name := kind + " " + setter
+			other := open(name)
+			mine := r.openWith(here.path(name), os.O_WRONLY|os.O_APPEND)
+			must(mine.WriteString("A"))
+			r.awaitAsking(here, mine)
+			must(other.WriteString("BB"))
+			r.ok(other.Close())
+			r.ok(set(other.Name()))
+			theirs := must(os.Stat(other.Name())).ModTime()
+			r.ok(mine.Close())
+			if after := must(os.Stat(other.Name())).ModTime(); after.Equal(theirs) != (setter != "none") {
+				t.Errorf("%s: it was dated %v, and is now %v", name, theirs, after)
+			}
+		}
+	}
+}
+
+func TestAMergeKeepsTheTimeOfATouchAfterARewrite(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	r.ok(here.write("f", "...."))
+	mine := r.openWith(here.path("f"), os.O_WRONLY|os.O_APPEND)
+	must(mine.WriteString("A"))
+	r.awaitAsking(here, mine)
+	r.ok(there.write("f", "BB"))
+	r.ok(unix.UtimesNanoAt(unix.AT_FDCWD, there.path("f"), nil, 0))
+	theirs := must(os.Stat(there.path("f"))).ModTime()
+	r.ok(mine.Close())
+	if after := must(os.Stat(there.path("f"))).ModTime(); !after.Equal(theirs) {
+		t.Errorf("it was dated %v, and is now %v", theirs, after)
 	}
 }

@@ -43,6 +43,9 @@ func (fs *filesystem) kernelOptions() []string {
 	if fs.ReadOnly {
 		options = append(options, "ro")
 	}
+	if fs.Sync {
+		options = append(options, "sync") // Linux then sends an fsync after each write
+	}
 	return options
 }
 

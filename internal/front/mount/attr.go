@@ -149,7 +149,7 @@ func (fs *filesystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 	}
 	if resize && err == nil {
 		if number, isOpen := in.GetFh(); isOpen {
-			err = fs.resize(fs.handles.get(number), int64(size), byDescriptor)
+			err = fs.truncateOpen(fs.handles.get(number), int64(size))
 		} else {
 			err = fs.truncate(v, in.Caller, int64(size))
 		}

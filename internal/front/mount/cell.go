@@ -31,6 +31,7 @@ type cell struct {
 	afterLoss func()
 	closed    atomic.Bool
 	leases    leases
+	attempts  table[attempt]
 
 	sessionSlot
 	// lasting has the session of the anchors.
@@ -50,12 +51,21 @@ func (c *cell) do(request *meta.Request) (*meta.Reply, error) {
 	if request.Op.IsRead() && request.Handle == 0 {
 		return persist(func() (*meta.Reply, error) { return c.client.Cache().Do(c.leases.context(), request) })
 	}
-	return c.inSession(func(session *client.Session) (*meta.Reply, error) {
-		if isChange(request) {
-			return c.change(session, request, request.As)
-		}
-		return c.senderIn(session)(request)
+	if !isChange(request) {
+		return c.inSession(func(session *client.Session) (*meta.Reply, error) { return c.senderIn(session)(request) })
+	}
+	reply, _, err := c.attemptChange(request)
+	return reply, err
+}
+
+// attemptChange is do for a change. It also returns the session of the last try.
+func (c *cell) attemptChange(request *meta.Request) (reply *meta.Reply, used *client.Session, err error) {
+	defer c.beginAttempt(attempt{users: []*meta.User{request.As}})()
+	reply, err = c.inSession(func(session *client.Session) (*meta.Reply, error) {
+		used = session
+		return c.change(session, request, request.As)
 	})
+	return reply, used, err
 }
 
 // change sends a request that changes something for some users, if their locks permit that.
@@ -78,29 +88,29 @@ func isChange(request *meta.Request) bool {
 	return !request.Op.IsRead() && !isProbe
 }
 
-// inSession calls attempt with a live session until it is not refused.
-func (c *cell) inSession(attempt func(*client.Session) (*meta.Reply, error)) (*meta.Reply, error) {
-	return c.inSessionOf(&c.sessionSlot, sessionTTL, attempt)
+// inSession calls try with a live session until it is not refused.
+func (c *cell) inSession(try func(*client.Session) (*meta.Reply, error)) (*meta.Reply, error) {
+	return c.inSessionOf(&c.sessionSlot, sessionTTL, try)
 }
 
-func (c *cell) inSessionOf(slot *sessionSlot, ttl time.Duration, attempt func(*client.Session) (*meta.Reply, error)) (*meta.Reply, error) {
+func (c *cell) inSessionOf(slot *sessionSlot, ttl time.Duration, try func(*client.Session) (*meta.Reply, error)) (*meta.Reply, error) {
 	return persist(func() (*meta.Reply, error) {
 		session, err := c.liveSession(slot, ttl)
 		if err != nil {
 			return nil, meta.NoMajority // whatever became of the session, the request was never sent
 		}
-		return attempt(session)
+		return try(session)
 	})
 }
 
 // haste is taken off Patience. Only tests change it.
 var haste atomic.Int64
 
-// persist repeats an attempt for as long as it is known to have had no effect,
+// persist repeats a try for as long as it is known to have had no effect,
 // up to Patience.
-func persist(attempt func() (*meta.Reply, error)) (*meta.Reply, error) {
+func persist(try func() (*meta.Reply, error)) (*meta.Reply, error) {
 	for deadline := time.Now().Add(Patience - time.Duration(haste.Load())); ; time.Sleep(rand.N(longestRest)) {
-		reply, err := attempt()
+		reply, err := try()
 		if !isRefusal(err) || time.Now().After(deadline) {
 			return reply, err
 		}

@@ -251,19 +251,27 @@ func (fs *filesystem) streamOf(n *node) func() (*blob.Stream, error) {
 
 // Fallocate reserves room in the scratch copy, but not in the store.
 func (fs *filesystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
-	end := in.Offset + in.Length
 	h := fs.handles.get(in.Fh)
+	err := fs.allocate(h, in)
+	if err == nil && fs.Sync {
+		err = fs.saveChange(h, nil)
+	}
+	return fs.status(err)
+}
+
+func (fs *filesystem) allocate(h *handle, in *fuse.FallocateIn) error {
+	end := in.Offset + in.Length
 	h.view.endWriting() // the kernel has locked the inode
 	h.view.expectGap(end)
 	err := fs.takeInNewest(h.node)
 	if err != nil {
-		return fs.status(fs.noteFailedChange(h, err))
+		return fs.noteFailedChange(h, err)
 	}
 	zeroes := in.Mode&(unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_ZERO_RANGE) != 0
 	if zeroes {
 		defer fs.dropZeroedPages(h.view, contents.Extent{Start: int64(in.Offset), End: int64(end)})
 	}
-	return fs.status(fs.edit(h, end, fs.lockBetweenWrites, func(n *node, d *draft) (effect, error) {
+	return fs.edit(h, end, fs.lockBetweenWrites, func(n *node, d *draft) (effect, error) {
 		var zeroed contents.Extent
 		if zeroes {
 			zeroed = contents.Extent{Start: int64(in.Offset), End: min(int64(end), d.size)}
@@ -298,7 +306,7 @@ func (fs *filesystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.St
 			d.size = int64(end)
 		}
 		return effect{end: end}, nil
-	}))
+	})
 }
 
 // origin is how a truncation came to its file.
@@ -345,12 +353,27 @@ func (fs *filesystem) truncate(v *view, caller fuse.Caller, size int64) error {
 	}
 	err = fs.resize(h, size, byName)
 	if err == nil {
-		err = fs.save(h, h)
-		if err != nil {
-			err = fs.withdraw(h, err)
-		}
+		err = fs.saveChange(h, h)
 	}
 	return cmp.Or(err, fs.release(h))
+}
+
+// truncateOpen resizes a file through a descriptor.
+func (fs *filesystem) truncateOpen(h *handle, size int64) error {
+	err := fs.resize(h, size, byDescriptor)
+	if err != nil || !fs.Sync {
+		return err
+	}
+	return fs.saveChange(h, nil)
+}
+
+// saveChange is save within the call that has made a change, for which Linux sends no fsync.
+func (fs *filesystem) saveChange(h, closing *handle) error {
+	err := fs.save(h, closing)
+	if err != nil {
+		return fs.withdraw(h, err)
+	}
+	return nil
 }
 
 // withdraw keeps a change that could not be saved from being saved later. If it cannot be

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"ledgerline/client"
 	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/meta"
 )
@@ -130,20 +129,4 @@ func TestEverySaveStoresAndADepositSettlesOnlyAfterItsLastClose(t *testing.T) {
 		r.want(unix.Setxattr(path, "user.a", nil, 0), syscall.EPERM)
 		r.want(os.Remove(there.path(name)), syscall.EPERM)
 	}
-}
-
-func TestUnderRules5NothingIsWrittenBeneathADefaultRetention(t *testing.T) {
-	r := newRigUnder(t, meta.Rules5)
-	must(r.session.Mkdir(t.Context(), "d", 0o777))
-	must(r.session.Do(t.Context(), &meta.Request{Op: meta.OpRetain, Path: "d", Flags: meta.Default, RetainMode: meta.Compliance, Period: 3600}))
-	must(r.session.Create(t.Context(), "d/empty", 0o644, client.Content{}))
-	m := r.mountAs(gatewaytest.Admin, time.Hour)
-	r.want(m.write("d/new", "text"), syscall.EPERM)
-	r.want(m.write("d/empty", "text"), syscall.EPERM)
-	r.want(os.Truncate(m.path("d/empty"), 1), syscall.EPERM)
-	r.want(os.Mkdir(m.path("d/new"), 0o755), syscall.EPERM)
-	r.shell(m, 0, "echo d/*; cat d/empty", "d/empty")
-
-	must(r.session.Do(t.Context(), &meta.Request{Op: meta.OpRetain, Path: "d", Flags: meta.Default}))
-	r.ok(m.write("d/new", "text"))
 }

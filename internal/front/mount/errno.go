@@ -59,3 +59,10 @@ func staleIfGone(err error) error {
 	}
 	return err
 }
+
+// explainDefault names the one cause of EPERM that is no lock. Stored data may have a default retention, which the cell no longer applies.
+func (fs *filesystem) explainDefault(n *node, refusal error) {
+	if errors.Is(refusal, meta.Retained) && n.stored().DefaultMode != 0 {
+		fs.Log.Error("a write was refused because of a leftover default retention; have an administrator clear the default, and deposit into a vault", "inode", n.inode)
+	}
+}

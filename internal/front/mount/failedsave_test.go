@@ -73,8 +73,8 @@ func TestTheTimesOfADraftDoNotOutliveIt(t *testing.T) {
 }
 
 func TestAVaultDoesNotLockWhatAFailedDepositLeaves(t *testing.T) {
-	for rules, caller := range map[meta.Rules]meta.Caller{meta.Rules5: gatewaytest.User, meta.Rules6: gatewaytest.Admin} {
-		r := newRigUnder(t, rules)
+	for _, caller := range bothCallers {
+		r := newRig(t)
 		r.makeVault("v")
 		r.ok(r.session.SetQuota(t.Context(), "v", 100, quotaBytes))
 		m := r.mountAs(caller, 0)

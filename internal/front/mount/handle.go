@@ -165,26 +165,20 @@ func (fs *filesystem) openExisting(in *fuse.CreateIn, name string, out *fuse.Cre
 }
 
 func (fs *filesystem) create(in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
-	err := fs.refuseDefaultRetention(fs.nodes.get(in.NodeId))
-	if err != nil {
-		return fs.status(err)
-	}
 	sent := time.Now()
 	h := &handle{access: accessOf(in.Flags), user: fs.as(in.Caller, in.NodeId), place: place{in.NodeId, name}}
-	reply, err := fs.cell.inSession(func(session *client.Session) (*meta.Reply, error) {
-		h.session = session
-		return fs.cell.change(session, &meta.Request{
-			Op: meta.OpCreate, Flags: meta.AndOpen, At: in.NodeId, Path: name,
-			Mode: in.Mode & permissionBits, Access: h.access, As: h.user,
-		}, h.user)
+	reply, session, err := fs.cell.attemptChange(&meta.Request{
+		Op: meta.OpCreate, Flags: meta.AndOpen, At: in.NodeId, Path: name,
+		Mode: in.Mode & permissionBits, Access: h.access, As: h.user,
 	})
 	if err != nil {
+		fs.explainDefault(fs.nodes.get(in.NodeId), err)
 		return fs.status(err)
 	}
 	h.view = fs.enter(&reply.Attr, &in.InHeader, name, &out.EntryOut)
 	h.node = h.view.node
 	h.node.clock.check(sent, reply.Attr.Ctime)
-	h.id = reply.Handle
+	h.session, h.id = session, reply.Handle
 	h.lost = fs.cell.watch(h.session, reply)
 	h.made = true
 	h.progress.finishedIn = h.id
@@ -284,12 +278,6 @@ func (fs *filesystem) open(v *view, caller fuse.Caller, access meta.Access) (*ha
 	n.awaitFailedCloses()
 	h := &handle{node: n, view: v, access: access, user: fs.as(caller, n.inode), opener: caller, place: n.placeFor(caller.Pid)}
 	h.noteOpener(caller)
-	if h.writes() {
-		err := fs.refuseDefaultRetention(n)
-		if err != nil {
-			return nil, err
-		}
-	}
 	err := fs.openInCell(h)
 	if fs.openCameFirst(h, err) {
 		n.observeGone()
@@ -482,14 +470,19 @@ func (fs *filesystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	done := make(chan struct{})
 	number := fs.releases.add(&done) // first, so that the file is always in one table or the other
 	h := fs.handles.take(in.Fh)
-	finish := sync.OnceFunc(func() {
+	leave := func() {
 		fs.releases.take(number)
 		close(done)
-	})
+	}
 	if h == nil {
-		finish()
+		leave()
 		return
 	}
+	endAttempt := fs.beginRelease(h)
+	finish := sync.OnceFunc(func() {
+		endAttempt()
+		leave()
+	})
 	h.released.Store(true)
 	h.view.endWritingIf(func(latest part) bool { return latest.handle == h })
 	fs.nodes.retain(h.view) // a new node for the file would know nothing of its locks and its draft

@@ -128,7 +128,8 @@ func (fs *filesystem) enterSought(header *fuse.InHeader, name string, out *fuse.
 	}
 	v := sought.(*view)
 	fs.nodes.retain(v)
-	out.NodeId, out.Attr = v.id, v.show()
+	out.NodeId, out.Generation = v.id, fs.nodes.generation
+	out.Attr = v.show()
 	// This has the kernel ignore the reply's size. Otherwise it would wait for the page of the read that is waiting for it.
 	fs.notify(v, -1, 0)
 	return true

@@ -20,7 +20,6 @@ func closeLateOpen(session *client.Session, op meta.Op, opened *meta.Reply) {
 }
 
 // markUnwritten keeps a vault from locking the empty file of a create that failed, and reports whether its handle may be closed.
-// Rules 5 refuse the mark, so there the handle stays until somebody has changed the file.
 func markUnwritten(session *client.Session, made *meta.Reply) bool {
 	send := senderOf(session)
 	reply, err := send(&meta.Request{Op: meta.OpStat, At: made.Attr.Inode, Handle: made.Handle})

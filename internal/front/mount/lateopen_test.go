@@ -2,7 +2,6 @@ package mount
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -52,25 +51,18 @@ func (r *rig) loseAnswer(session *client.Session, request meta.Request) {
 
 func TestAVaultLocksADepositThatIsRepeatedAfterAnUnansweredCreate(t *testing.T) {
 	t.Parallel()
-	for _, rules := range []meta.Rules{meta.Rules5, meta.NewestRules} {
-		t.Run(fmt.Sprint(rules), func(t *testing.T) {
-			t.Parallel()
-			r := newRigUnder(t, rules)
-			r.makeVault("v")
-			session := r.impatientSession()
-			r.loseAnswer(session, meta.Request{Op: meta.OpCreate, Flags: meta.AndOpen, Path: "v/f", Mode: 0o644, Access: meta.Write})
-			if rules != meta.Rules5 {
-				gatewaytest.Eventually(t, "the file is marked as a part", func() bool {
-					return must(r.client.Do(t.Context(), &meta.Request{Op: meta.OpUsage, Path: "v/f"})).More
-				})
-			}
-			r.awaitSettlingTime("v/witness")
-			r.ok(r.mount().write("v/f", "text"))
-			r.awaitLock("v/f")
-			if isClosed(session.Lost()) {
-				t.Error("the session was lost, and its locks with it")
-			}
-		})
+	r := newRig(t)
+	r.makeVault("v")
+	session := r.impatientSession()
+	r.loseAnswer(session, meta.Request{Op: meta.OpCreate, Flags: meta.AndOpen, Path: "v/f", Mode: 0o644, Access: meta.Write})
+	gatewaytest.Eventually(t, "the file is marked as a part", func() bool {
+		return must(r.client.Do(t.Context(), &meta.Request{Op: meta.OpUsage, Path: "v/f"})).More
+	})
+	r.awaitSettlingTime("v/witness")
+	r.ok(r.mount().write("v/f", "text"))
+	r.awaitLock("v/f")
+	if isClosed(session.Lost()) {
+		t.Error("the session was lost, and its locks with it")
 	}
 }
 

@@ -113,6 +113,9 @@ func (l *lease) send(op meta.Op) error {
 		if l.isLost() {
 			return nil, errLockLost
 		}
+		if op == meta.OpRelease && l.session.IsInquiring(l.cell) {
+			return nil, meta.NoMajority // a change that got no answer could still take effect
+		}
 		return l.session.Do(context.Background(), &meta.Request{Op: op, Lease: l.id, TTL: meta.MaxTTLMillis})
 	})
 	return err

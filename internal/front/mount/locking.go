@@ -154,6 +154,7 @@ func (fs *filesystem) unlockAll(h *handle, owner lockOwner) error {
 func (fs *filesystem) setLock(request lock) error {
 	n := request.handle.node
 	weakened := n.heldLocks().weakenedBy(request)
+	fs.cell.awaitAttempts(weakened, false)
 	saves := weakened.any(lock.guardsWrites)
 	var unsaved error
 	if saves {
@@ -214,6 +215,10 @@ func (fs *filesystem) changeLocks(n *node, request lock) error {
 	}
 	if unsaved != nil && request.mode != unlocked {
 		return unsaved
+	}
+	request.since = fs.cell.attempts.latest()
+	for _, l := range held.of(request.owner) {
+		request.since = min(request.since, l.since)
 	}
 	next := held.after(request)
 	err := fs.giveLeases(next, held)
@@ -296,6 +301,7 @@ func (fs *filesystem) unlockHandle(h *handle) error {
 	if len(own) == 0 {
 		return nil
 	}
+	fs.cell.awaitAttempts(own, true)
 	if own.any(lock.guardsWrites) {
 		_ = fs.saveBeforeUnlock(own) // nobody waits for a release, and that file's own keeps trying
 		fs.collectMappedWrites(n)

@@ -25,7 +25,7 @@ func (fs *filesystem) mappingsIn(process uint32, n *node) (permissions []string)
 	return permissions
 }
 
-// staysBehind reports whether a lock is to leave a view its version: that is mapped, the file has been replaced, and
+// staysBehind reports whether a lock is to leave a view its version: that is mapped, and
 // neither the locker nor anybody who writes or takes locks can be using the view. It needs the work lock.
 func (fs *filesystem) staysBehind(v *view, taken lock) bool {
 	n, kept := v.node, v.keptVersion()
@@ -36,6 +36,16 @@ func (fs *filesystem) staysBehind(v *view, taken lock) bool {
 		return false
 	}
 	isMapped := slices.ContainsFunc(v.readers(), func(h *handle) bool { return len(fs.mappingsIn(h.process, n)) > 0 })
-	mayHaveInherited := len(fs.positionsIn(taken.pid, n)) != 1 || len(fs.mappingsIn(taken.pid, n)) > 0
-	return isMapped && v.begun && !mayHaveInherited && fs.isReplaced(n, &kept.attr)
+	return isMapped && v.begun && !fs.mayHaveInherited(taken.pid, v)
+}
+
+// mayHaveInherited reports whether a process that has a file open may be using a view which another has opened.
+func (fs *filesystem) mayHaveInherited(process uint32, v *view) bool {
+	k, found := fs.findInThread(v, process)
+	if found {
+		k.Close()
+		return true
+	}
+	isHidden := len(fs.descriptorsIn(process, v.node)) == 0
+	return isHidden || len(fs.mappingsIn(process, v.node)) > 0 // only root may see which view a mapping is of
 }

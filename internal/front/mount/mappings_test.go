@@ -12,6 +12,15 @@ import (
 )
 
 func TestAnotherProcessesLockTearsNoMappingAndNoReadByOffset(t *testing.T) {
+	for _, flags := range []int{os.O_TRUNC, 0} {
+		for _, mode := range []string{"-s", "-x"} {
+			t.Run(fmt.Sprint(flags, mode), func(t *testing.T) { lockBesideReaders(t, flags, mode) })
+		}
+	}
+}
+
+// lockBesideReaders has another mount open a file with some flags and write all of it. The mode is an option of flock(1).
+func lockBesideReaders(t *testing.T, flags int, mode string) {
 	r := newRig(t)
 	here, there := r.mount(), r.mount()
 	begin := func(name string) *os.File {
@@ -19,8 +28,8 @@ func TestAnotherProcessesLockTearsNoMappingAndNoReadByOffset(t *testing.T) {
 		return r.openWith(here.path(name), os.O_RDONLY)
 	}
 	rewriteAndLock := func(name string, inherited ...*os.File) {
-		r.ok(there.write(name, strings.Repeat("2", 2*page)))
-		locker := exec.Command("flock", "-s", here.path(name), "true")
+		r.ok(useFile(there.path(name), os.O_WRONLY|flags, writing(strings.Repeat("2", 2*page))))
+		locker := exec.Command("sh", "-c", `exec 8<"$0" 9<"$0"; flock $1 9`, here.path(name), mode)
 		locker.ExtraFiles = inherited
 		r.ok(locker.Run())
 	}

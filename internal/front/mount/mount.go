@@ -46,11 +46,10 @@ type Options struct {
 	ReadOnly bool
 	// NoExec has the kernel run no program from the mount.
 	NoExec bool
-	// IgnoreSyncfs is for a mount that Linux does not tell of syncfs. It then saves at close and fsync as any other, and not at each write,
-	// which stores the whole file each time. It is off because a syncfs then succeeds and saves nothing. Turn it on
-	// where no program relies on that (journal/a-mount-that-hears-no-syncfs.md).
-	IgnoreSyncfs bool
-	Log          *slog.Logger
+	// Sync saves a file at each write. It is off because each save stores the whole file, and shows others one that is half written.
+	// Turn it on for small files whose writer relies on syncfs, where Linux does not pass that on (journal/a-mount-that-hears-no-syncfs.md).
+	Sync bool
+	Log  *slog.Logger
 	// intercept lets a test stand between the kernel and the mount.
 	intercept func(fuse.RawFileSystem) fuse.RawFileSystem
 	// guest lets a test that runs as root mount for another local user.
@@ -187,21 +186,15 @@ func Start(ctx context.Context, dir string, c *client.Client, store *blob.Store,
 // connect mounts the file system, in the way that hears of syncfs if it can.
 func (fs *filesystem) connect() (*server, error) {
 	fs.moves.begin()
-	options := fs.protocolOptions()
-	s, why := newServer(fs, fs, options, fs.attachToDisk)
-	var served fuse.RawFileSystem = fs
-	switch {
-	case why == nil:
+	s, why := newServer(fs, fs.attachToDisk)
+	if why == nil {
 		return s, nil
-	case fs.ReadOnly:
-	case fs.IgnoreSyncfs:
-		fs.Log.Warn("Linux will not tell this mount of sync and syncfs, so only fsync and close save an open file", "why", why)
-	default:
-		fs.Log.Warn("Linux will not tell this mount of sync and syncfs, so it saves a file at each write. That is slow, and allows no large files "+
-			"and no writable mappings. If no program relies on syncfs, mount with --ignore-syncfs", "why", why)
-		served = &writeThrough{filesystem: fs}
 	}
-	return newServer(fs, served, options, fs.attachPlainly)
+	s, err := newServer(fs, fs.attachPlainly)
+	if err == nil && !fs.ReadOnly && !fs.Sync {
+		fs.Log.Warn("Linux does not tell this mount of sync and syncfs, so those save no file that is still open; close and fsync do", "why", why)
+	}
+	return s, err
 }
 
 func (fs *filesystem) protocolOptions() *fuse.MountOptions {
@@ -249,27 +242,6 @@ func (m *Mount) Run(ctx context.Context) (err error) {
 
 func (m *Mount) errStillInUse() error {
 	return fmt.Errorf("%s was still in use; what was written and neither closed nor synced is lost", m.dir)
-}
-
-// releaseClosedFiles makes up for the releases that the kernel had not sent when it ended the connection.
-// A forced unmount ends that under files which are still being written. Those are left as by a mount that dies.
-func (m *Mount) releaseClosedFiles() (err error) {
-	open, isBusy := m.fs.handles.drain(), m.fs.isOnItsDirectory()
-	inUse := map[*node]bool{}
-	for _, h := range open {
-		h.released.Store(true)
-		h.view.endWriting()
-		if h.writes() && (isBusy || !h.mayBeClosed.Load()) {
-			inUse[h.node] = true
-			err = m.errStillInUse()
-		}
-	}
-	for _, h := range open {
-		if !inUse[h.node] {
-			err = errors.Join(err, m.fs.release(h))
-		}
-	}
-	return err
 }
 
 // unmount takes the mount off its directory, and detaches it if it is busy. It may

@@ -17,7 +17,7 @@ import (
 
 // mountOn returns a mount, and a function that stops it as a signal does.
 func (r *rig) mountOn(dir string, cache time.Duration) (*Mount, func() error) {
-	m := must(Start(r.Context(), dir, r.dial(gatewaytest.Admin), r.store, Options{Cache: cache, Log: slog.New(slog.DiscardHandler)}))
+	m := must(Start(r.Context(), dir, r.dial(gatewaytest.Admin), r.store, Options{Cache: cache, intercept: r.intercept, Log: slog.New(slog.DiscardHandler)}))
 	ctx, stop := context.WithCancel(r.Context())
 	ended := make(chan error, 1)
 	go func() { ended <- m.Run(ctx) }()

@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -58,9 +57,6 @@ func (m *moveReader) catchUp(cell int) error {
 	at, _ := stored.(movePosition)
 	for limit := uint32(fewMoves); ; limit = meta.MaxList {
 		moves, err := m.after(cell, at.sequence, limit)
-		if errors.Is(err, meta.Invalid) { // before Rules6 there is no list
-			return nil
-		}
 		if err != nil {
 			return err
 		}

@@ -57,14 +57,6 @@ func TestAParentFollowsAMoveInAnotherCell(t *testing.T) {
 	r.holds(path, "new\n")
 }
 
-func TestAParentFollowsAMoveFromBeforeTheSwitchOfRules(t *testing.T) {
-	r := newRigUnder(t, meta.Rules5)
-	path := r.workBeneath(".")
-	r.ok(r.session.Rename(t.Context(), "/old/work", "/new/work", 0))
-	r.cell.Follow(meta.Rules6)
-	r.holds(path, "new\n")
-}
-
 func TestMovesElsewhereCauseNoCheckOfAKnownParent(t *testing.T) {
 	r := newRig(t)
 	here := r.mountAs(gatewaytest.User, 0)

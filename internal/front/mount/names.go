@@ -34,13 +34,8 @@ func (fs *filesystem) ask(header *fuse.InHeader, request meta.Request) (*meta.Re
 
 // askForEntry sends a request whose reply gives the kernel a node.
 func (fs *filesystem) askForEntry(header *fuse.InHeader, request meta.Request, out *fuse.EntryOut) fuse.Status {
-	if !request.Op.IsRead() {
-		err := fs.refuseDefaultRetention(fs.nodes.get(header.NodeId))
-		if err != nil {
-			return fs.status(err)
-		}
-	}
 	reply, err := fs.ask(header, request)
+	fs.explainDefault(fs.nodes.get(cmp.Or(request.ToAt, header.NodeId)), err)
 	if err == nil {
 		v := fs.enter(&reply.Attr, header, cmp.Or(request.ToPath, request.Path), out)
 		out.Attr = v.showForGood() // the kernel never ignores that of a link
@@ -65,7 +60,7 @@ func (fs *filesystem) enter(attr *meta.Attr, header *fuse.InHeader, name string,
 		fs.noteFoundView(v, header.Pid)
 		fs.noteNoDirectory(p, header.Pid)
 	}
-	out.NodeId = v.id
+	out.NodeId, out.Generation = v.id, fs.nodes.generation
 	out.Attr = fs.showInPassing(v)
 	// Only a lookup tells which of several links a call came by, so the kernel must keep none of them.
 	if !hasSeveralLinks(attr) {
@@ -226,28 +221,8 @@ func (fs *filesystem) renameOverMeant(header *fuse.InHeader, request meta.Reques
 		request.IfTarget = meant
 	}
 	err := fs.askAboutName(header, request)
-	intoItself := source != header.NodeId && request.IfTarget != 0 && fs.tree.isWithin(request.ToAt, source)
-	if errors.Is(err, meta.Invalid) && request.IfTarget != 0 && !intoItself {
-		err = fs.renameAfterLook(header, request)
-	}
 	if errors.Is(err, meta.VersionMismatch) {
 		return syscall.ESTALE
 	}
-	return err
-}
-
-// renameAfterLook is for rules before 7, which lack IfTarget. Only an empty directory can then be swapped for another unnoticed.
-func (fs *filesystem) renameAfterLook(header *fuse.InHeader, request meta.Request) error {
-	reply, err := fs.ask(header, meta.Request{Op: meta.OpStat, At: request.ToAt, Path: request.ToPath})
-	switch {
-	case err != nil:
-		return staleIfGone(err)
-	case reply.Attr.Inode != request.IfTarget:
-		return meta.VersionMismatch
-	case reply.Attr.Size > 0:
-		return meta.NotEmpty
-	}
-	request.IfTarget = 0
-	_, err = fs.ask(header, request)
 	return err
 }

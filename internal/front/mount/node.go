@@ -170,6 +170,9 @@ func (n *node) stored() meta.Attr {
 // withDraft returns the attributes as this machine sees them. It needs mu.
 func (n *node) withDraft() meta.Attr {
 	attr := n.attr
+	if n.inode == meta.Root && meta.CellOf(attr.Version) != meta.CellOf(meta.Root) {
+		return asStandIn(attr, n.clock.now())
+	}
 	attr.Mtime = n.times.mtimeOf(&attr)
 	attr.Ctime = n.times.ctime
 	if n.draft == nil || showsLock(&attr) {
@@ -182,6 +185,14 @@ func (n *node) withDraft() meta.Attr {
 		attr.Atime = d.atime
 	}
 	return attr
+}
+
+// asStandIn is for another cell's root, which is shown while the first cell is down. Linux asks alike for a stat and for its check of a
+// path, so a refusal would stop every volume. The root counts as changed just now, and has the size and links that mean "not counted".
+func asStandIn(root meta.Attr, now int64) meta.Attr {
+	root.Atime, root.Mtime, root.Ctime = now, now, now
+	root.Size, root.Nlink = 0, 1
+	return root
 }
 
 func (n *node) hasDraft() bool {

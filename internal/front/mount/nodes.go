@@ -3,6 +3,7 @@ package mount
 import (
 	"maps"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -20,6 +21,9 @@ type nodes struct {
 	byID    map[uint64]*view
 	// further counts the node IDs with furtherBit that have been given out.
 	further uint64
+	// generation is in every file handle that Linux gives out, as to an NFS server. It is this mount's own and never 0,
+	// since another mount on the directory may give a node ID to another file.
+	generation uint64
 	// forgotten has the times of the latest nodes to go, where those differed from the cell's.
 	forgotten notes[uint64, ownTimes]
 	clock     clock
@@ -27,7 +31,7 @@ type nodes struct {
 }
 
 func newNodes() *nodes {
-	return &nodes{byInode: map[uint64]*node{}, byID: map[uint64]*view{}}
+	return &nodes{byInode: map[uint64]*node{}, byID: map[uint64]*view{}, generation: 1 + rand.Uint64N(math.MaxUint32)}
 }
 
 // remember returns the view to which an inode's names lead now. It counts one more lookup, which the kernel will forget.

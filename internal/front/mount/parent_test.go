@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"ledgerline/internal/daemon/gateway/gatewaytest"
-	"ledgerline/meta"
 )
 
 func TestAParentFollowsAnotherMountsMove(t *testing.T) {
@@ -79,14 +78,7 @@ func TestAParentFollowsAMoveAfterTheMountsOwn(t *testing.T) {
 }
 
 func TestNoCallGoesToTheOldParentOnAMountThatIsNotShared(t *testing.T) {
-	newRig(t).checkNoCallGoesToTheOldParent()
-}
-
-func TestNoCallGoesToTheOldParentUnderRules5(t *testing.T) {
-	newRigUnder(t, meta.Rules5).checkNoCallGoesToTheOldParent()
-}
-
-func (r *rig) checkNoCallGoesToTheOldParent() {
+	r := newRig(t)
 	here, there := r.mountAs(gatewaytest.User, 0), r.mount()
 	for i, c := range []struct{ before, after, want string }{
 		{":", "cat ../f", "new"},

@@ -36,12 +36,14 @@ type motive int
 
 const (
 	toRead motive = iota
+	// toExclude is that of an exclusive lock, whose holder may or may not write.
+	toExclude
 	toWrite
 )
 
 func (l lock) motive() motive {
 	if l.mode == meta.Exclusive {
-		return toWrite
+		return toExclude
 	}
 	return toRead
 }
@@ -83,8 +85,7 @@ func (fs *filesystem) passesOfKept(by *handle, why motive, views ...*view) passe
 			continue
 		}
 		mover := cmp.Or(by.process, by.usingProcess())
-		isReplaced := sync.OnceValue(func() bool { return fs.isReplaced(n, &kept.attr) })
-		isBystander := func(h *handle) bool { return h.process != 0 && mover != 0 && h.process != mover && isReplaced() }
+		isBystander := func(h *handle) bool { return !h.writes() && h.process != 0 && mover != 0 && h.process != mover }
 		found := fs.passesOf(v.readers(), int64(kept.attr.Size), isBystander, func() (from, to *contents.Copy, err error) {
 			from, err = fs.source(v)
 			if err == nil {
@@ -92,10 +93,11 @@ func (fs *filesystem) passesOfKept(by *handle, why motive, views ...*view) passe
 			}
 			return from, n.scratch, err
 		})
-		if len(found) == 0 || why == toWrite && fs.isChangedInPlace(n, kept) {
-			continue
-		}
+		readsAsOnADisk := len(found) > 0 && why != toRead && fs.isChangedInPlace(n, kept)
 		for h, pass := range found {
+			if readsAsOnADisk && (why == toWrite || !isBystander(h)) {
+				continue
+			}
 			if h.isOfProcess(mover) {
 				pass.fetched = 0 // a program that reads at offsets has chosen this order itself
 			}
@@ -121,7 +123,7 @@ func (fs *filesystem) passesOfLost(n *node, lost *contents.Copy, base meta.Attr)
 }
 
 // passesOf is for a move of some handles from contents of some size. One that takes locks itself knows when the file may change.
-// A bystander is one whose process has no part in a move to contents that have replaced its own.
+// A bystander is one whose process has no part in the move.
 func (fs *filesystem) passesOf(handles []*handle, size int64, isBystander func(*handle) bool, move sides) passes {
 	found := passes{}
 	for _, h := range handles {

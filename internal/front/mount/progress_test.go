@@ -40,48 +40,44 @@ func TestARepeatedDepositWhoseWriteFailsStaysUnlocked(t *testing.T) {
 }
 
 func TestADepositThatIsGivenUpAfterAFailureStaysUnlocked(t *testing.T) {
-	for _, rules := range []meta.Rules{meta.Rules6, meta.NewestRules} {
-		r := newRigUnder(t, rules)
-		r.makeVault("v")
-		m := r.mount()
-		temporary := os.TempDir()
-		r.smallScratch()
-		allocate := func(file *os.File) { r.want(syscall.Fallocate(int(file.Fd()), 0, 0, 4<<20), syscall.ENOSPC) }
-		failures := map[string]func(*os.File){
-			"v/allocated": allocate,
-			"v/allocated and synced": func(file *os.File) {
-				allocate(file)
-				r.ok(file.Sync())
-			},
-			"v/synced": func(file *os.File) {
-				r.ok(os.Rename(r.storeDir, r.storeDir+".away"))
-				r.want(file.Sync(), syscall.EIO)
-				r.ok(os.Rename(r.storeDir+".away", r.storeDir))
-			},
+	r := newRig(t)
+	r.makeVault("v")
+	m := r.mount()
+	r.smallScratch()
+	allocate := func(file *os.File) { r.want(syscall.Fallocate(int(file.Fd()), 0, 0, 4<<20), syscall.ENOSPC) }
+	failures := map[string]func(*os.File){
+		"v/allocated": allocate,
+		"v/allocated and synced": func(file *os.File) {
+			allocate(file)
+			r.ok(file.Sync())
+		},
+		"v/synced": func(file *os.File) {
+			r.ok(os.Rename(r.storeDir, r.storeDir+".away"))
+			r.want(file.Sync(), syscall.EIO)
+			r.ok(os.Rename(r.storeDir+".away", r.storeDir))
+		},
+	}
+	var givenUp []string
+	for name, fail := range failures {
+		file := r.open(m.path(name))
+		must(file.WriteString("head"))
+		fail(file)
+		if file.Close() == nil {
+			t.Errorf("the close of %s succeeded", name)
 		}
-		var givenUp []string
-		for name, fail := range failures {
-			file := r.open(m.path(name))
-			must(file.WriteString("head"))
-			fail(file)
-			if file.Close() == nil {
-				t.Errorf("the close of %s succeeded", name)
-			}
-			givenUp = append(givenUp, name)
+		givenUp = append(givenUp, name)
 
-			file = r.open(m.path(name + " and finished"))
-			must(file.WriteString("head"))
-			fail(file)
-			must(file.WriteString(" and body"))
-			r.ok(file.Close())
-			r.awaitReleases(m)
-		}
-		r.expectUnlocked(givenUp...)
-		for _, name := range givenUp {
-			r.awaitLock(name + " and finished")
-			r.holds(m.path(name+" and finished"), "head and body")
-		}
-		t.Setenv("TMPDIR", temporary)
+		file = r.open(m.path(name + " and finished"))
+		must(file.WriteString("head"))
+		fail(file)
+		must(file.WriteString(" and body"))
+		r.ok(file.Close())
+		r.awaitReleases(m)
+	}
+	r.expectUnlocked(givenUp...)
+	for _, name := range givenUp {
+		r.awaitLock(name + " and finished")
+		r.holds(m.path(name+" and finished"), "head and body")
 	}
 }
 
@@ -89,7 +85,7 @@ func TestADepositWhoseAllocationWasNotSavedStaysUnlocked(t *testing.T) {
 	r := newRig(t)
 	r.makeVault("v")
 	r.ok(r.session.SetQuota(t.Context(), "v", 100, quotaBytes))
-	m := r.mountDeaf()
+	m := r.mountSynchronous()
 	file := r.depositPart(m, "v/f")
 	r.want(syscall.Fallocate(int(file.Fd()), 0, 0, 2*quotaBytes), syscall.ENOSPC)
 	r.want(file.Close(), syscall.ENOSPC)
@@ -186,7 +182,7 @@ func TestADepositOfTwoMountsSettlesIfBothFinish(t *testing.T) {
 	r := newRig(t)
 	r.makeVault("v")
 	there := r.mount()
-	for name, here := range map[string]*Mount{"v/usual": r.mount(), "v/deaf": r.mountDeaf()} {
+	for name, here := range map[string]*Mount{"v/usual": r.mount(), "v/sync": r.mountSynchronous()} {
 		file := r.depositPart(here, name)
 		must(file.WriteString("next"))
 		r.ok(useFile(there.path(name), os.O_WRONLY, writingAt("more", 8)))

@@ -143,32 +143,28 @@ func (w renameWatcher) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, t
 }
 
 func TestARenameOverARotatedDirectoryLeavesThatAlive(t *testing.T) {
-	for rules, scene := range map[meta.Rules]string{meta.Rules7: "mkdir fresh spool", meta.Rules6: "mkdir fresh spool spool/d"} {
-		r := newRigUnder(t, rules)
-		there := r.mount()
-		r.shell(there, 0, scene, "")
-		r.intercept = func(served fuse.RawFileSystem) fuse.RawFileSystem {
-			return renameWatcher{served, sync.OnceFunc(func() {
-				must(0, unix.Rename(there.path("spool"), there.path("rotated")))
-				must(0, unix.Mkdir(there.path("spool"), 0o755))
-			})}
-		}
-		here := r.mount()
-		r.openWith(here.path("spool"), unix.O_PATH)
-		r.ok(unix.Rename(here.path("fresh"), here.path("spool")))
-		r.ok(there.write("rotated/letter", "kept"))
-		r.holds(here.path("rotated/letter"), "kept")
+	r := newRig(t)
+	there := r.mount()
+	r.shell(there, 0, "mkdir fresh spool", "")
+	r.intercept = func(served fuse.RawFileSystem) fuse.RawFileSystem {
+		return renameWatcher{served, sync.OnceFunc(func() {
+			must(0, unix.Rename(there.path("spool"), there.path("rotated")))
+			must(0, unix.Mkdir(there.path("spool"), 0o755))
+		})}
 	}
+	here := r.mount()
+	r.openWith(here.path("spool"), unix.O_PATH)
+	r.ok(unix.Rename(here.path("fresh"), here.path("spool")))
+	r.ok(there.write("rotated/letter", "kept"))
+	r.holds(here.path("rotated/letter"), "kept")
 }
 
 func TestARenameExpectsNoDirectoryThatIsGone(t *testing.T) {
-	for _, rules := range []meta.Rules{meta.Rules6, meta.Rules7} {
-		r := newRigUnder(t, rules)
-		here := r.mount()
-		r.shell(here, 0, "mkdir a b c d d/e d/e/f; rmdir b; mv -T a b && rmdir c && touch c g && mv g c", "")
-		r.want(unix.Rename(here.path("b"), here.path("d")), unix.ENOTEMPTY)
-		r.ok(unix.Rename(here.path("b"), here.path("d/e/f")))
-	}
+	r := newRig(t)
+	here := r.mount()
+	r.shell(here, 0, "mkdir a b c d d/e d/e/f; rmdir b; mv -T a b && rmdir c && touch c g && mv g c", "")
+	r.want(unix.Rename(here.path("b"), here.path("d")), unix.ENOTEMPTY)
+	r.ok(unix.Rename(here.path("b"), here.path("d/e/f")))
 }
 
 func TestASecondRenameLeavesAnOpenFileItsName(t *testing.T) {

@@ -31,11 +31,10 @@ type rig struct {
 	session  *client.Session
 	// intercept is for the mounts that are started after it is set.
 	intercept func(fuse.RawFileSystem) fuse.RawFileSystem
-	// guest and readOnly are for the same mounts.
+	// guest, readOnly and sync are for the same mounts.
 	guest    *meta.User
 	readOnly bool
-	// heedsSyncfs leaves them the default. Without it they save at close and fsync, wherever the tests run.
-	heedsSyncfs bool
+	sync     bool
 }
 
 func must[T any](value T, err error) T { return gatewaytest.Must(value, err) }
@@ -64,7 +63,7 @@ func (r *rig) mountAs(caller meta.Caller, cache time.Duration) *Mount {
 }
 
 func (r *rig) mountWith(c *client.Client, cache time.Duration) *Mount {
-	m := must(Start(r.Context(), mounttest.Dir(r.T), c, r.store, Options{Cache: cache, intercept: r.intercept, guest: r.guest, ReadOnly: r.readOnly, IgnoreSyncfs: !r.heedsSyncfs, Log: slog.New(slog.NewTextHandler(r.Output(), nil))}))
+	m := must(Start(r.Context(), mounttest.Dir(r.T), c, r.store, Options{Cache: cache, intercept: r.intercept, guest: r.guest, ReadOnly: r.readOnly, Sync: r.sync, Log: slog.New(slog.NewTextHandler(r.Output(), nil))}))
 	ctx, stop := context.WithCancel(context.Background())
 	ended := make(chan error)
 	go func() { ended <- m.Run(ctx) }()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"syscall"
 	"time"
 
@@ -64,6 +65,7 @@ func (fs *filesystem) commit(n *node, closing *handle) error {
 	if n.draft == nil || n.draft.handle == nil {
 		return nil
 	}
+	defer fs.cell.beginAttempt(attempt{users: n.authors()})()
 	fs.resume(n.draft.handle)
 	if n.draft.handle.session == nil {
 		return nil
@@ -71,6 +73,7 @@ func (fs *filesystem) commit(n *node, closing *handle) error {
 	err := fs.commitAmongOthers(n, closing)
 	if errors.Is(err, meta.Retained) {
 		n.frozen.Store(true)
+		fs.explainDefault(n, err)
 	}
 	if errors.Is(err, errLockLost) || errors.Is(err, meta.Retained) {
 		return fs.abandon(n, err)
@@ -123,7 +126,8 @@ func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 	d := n.draft
 	content := client.Content{Size: uint64(d.size)}
 	if !d.blank {
-		content, err = n.scratch.Put(fs.store, &attr, n.edits.HistoryAfter(fs.store, &attr, d.size, fs.datesOfSave(n)))
+		isNew := slices.ContainsFunc(n.handles, func(h *handle) bool { return h.made }) || d.handle.made
+		content, err = n.scratch.Put(fs.store, &attr, n.edits.HistoryAfter(fs.store, &attr, d.size, fs.datesOfSave(n), isNew))
 		if err != nil {
 			return err
 		}
@@ -179,12 +183,8 @@ func (fs *filesystem) point(n *node, attr *meta.Attr, content client.Content, cl
 		request.Flags |= meta.Abandon
 	}
 	reply, err := save(d.handle, request)
-	if errors.Is(err, meta.Invalid) && isPart { // rules 5 lack the flag
-		request.Flags &^= meta.Abandon
-		reply, err = save(d.handle, request)
-	}
-	// The author may not be the owner, or no longer. Only the owner may give the mode, and under rules 5 a time.
-	for _, denied := range []meta.Set{meta.SetMode, meta.SetAtime, meta.SetMtime} {
+	// The author may not be the owner, or no longer. Only the owner may give the mode or the atime.
+	for _, denied := range []meta.Set{meta.SetMode, meta.SetAtime} {
 		if errors.Is(err, meta.NotPermitted) && request.Set&denied != 0 {
 			request.Set &^= denied
 			reply, err = save(d.handle, request)

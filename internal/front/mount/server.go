@@ -69,7 +69,8 @@ type server struct {
 }
 
 // newServer mounts by attach, which returns the device, and answers the kernel's first request.
-func newServer(fs *filesystem, served fuse.RawFileSystem, options *fuse.MountOptions, attach func() (*os.File, error)) (*server, error) {
+func newServer(fs *filesystem, attach func() (*os.File, error)) (*server, error) {
+	var served fuse.RawFileSystem = fs
 	if fs.intercept != nil {
 		served = fs.intercept(served)
 	}
@@ -81,7 +82,7 @@ func newServer(fs *filesystem, served fuse.RawFileSystem, options *fuse.MountOpt
 	if err != nil {
 		return nil, errors.Join(err, namespace.Close())
 	}
-	s := &server{fs: fs, served: served, namespace: namespace, device: device, protocol: fuse.NewProtocolServer(served, options)}
+	s := &server{fs: fs, served: served, namespace: namespace, device: device, protocol: fuse.NewProtocolServer(served, fs.protocolOptions())}
 	first := make([]byte, frameBytes)
 	length, err := s.device.Read(first)
 	if err != nil {

@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"encoding/binary"
 	"fmt"
 	"os"
 	"slices"
@@ -157,27 +156,4 @@ func (c systemCall) memory(address uint64, length int) []byte {
 	data := make([]byte, length)
 	count, _ := file.ReadAt(data, int64(address)) // the mapping may end sooner
 	return data[:count]
-}
-
-// writeLength returns how many bytes the call is to write, or 0 if that cannot be told.
-func (c systemCall) writeLength() (length uint64) {
-	switch {
-	case !c.known:
-	case c.number == unix.SYS_WRITE, c.number == unix.SYS_PWRITE64:
-		return c.args[2]
-	case c.number == unix.SYS_WRITEV, c.number == unix.SYS_PWRITEV, c.number == unix.SYS_PWRITEV2:
-		const maxVectors = 1024
-		vectors := c.memory(c.args[1], int(min(c.args[2], maxVectors))*unix.SizeofIovec)
-		for ; len(vectors) >= unix.SizeofIovec; vectors = vectors[unix.SizeofIovec:] {
-			length += binary.NativeEndian.Uint64(vectors[8:])
-		}
-	}
-	return length
-}
-
-// sizeLimit returns the offset at which Linux cuts the thread's writes short.
-func (c systemCall) sizeLimit() uint64 {
-	limit := unix.Rlimit{Cur: unix.RLIM_INFINITY}
-	_ = unix.Prlimit(int(c.thread), unix.RLIMIT_FSIZE, nil, &limit) // most threads have none
-	return limit.Cur
 }

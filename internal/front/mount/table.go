@@ -36,6 +36,25 @@ func (t *table[T]) all() []*T {
 	return slices.Collect(maps.Values(t.entries))
 }
 
+// latest returns the number of the last entry to have been added.
+func (t *table[T]) latest() uint64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.last
+}
+
+// after returns the entries with higher numbers than some.
+func (t *table[T]) after(number uint64) (later []*T) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for own, entry := range t.entries {
+		if own > number {
+			later = append(later, entry)
+		}
+	}
+	return later
+}
+
 // take removes an entry and returns it, or nil if it was drained.
 func (t *table[T]) take(number uint64) *T {
 	t.mu.Lock()

@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -44,8 +43,8 @@ type laterTimes struct {
 	mtime int64
 	// withSave says that the mtime has changed since then too, but so have the contents. Only their history can say why.
 	withSave bool
-	// replaced is no later than the save of the contents which that one replaced.
-	replaced int64
+	// replacedMtime and replacedCtime are the file's from before that save.
+	replacedMtime, replacedCtime int64
 }
 
 // note follows a change of the attributes that the cell shows. In doubt the draft's own change
@@ -54,7 +53,7 @@ func (t *laterTimes) note(before, after *meta.Attr) {
 	if before.Size != after.Size || before.Digest != after.Digest || before.Locator != after.Locator {
 		t.set &^= meta.SetMtime // the merge will date the draft
 		t.withSave = t.checked == t.changes
-		t.replaced = min(before.Mtime, before.Ctime)
+		t.replacedMtime, t.replacedCtime = before.Mtime, before.Ctime
 	} else if t.checked == t.changes && before.Mtime != after.Mtime {
 		t.set |= meta.SetMtime
 		t.mtime = after.Mtime
@@ -97,16 +96,35 @@ func (fs *filesystem) datesOfSave(n *node) contents.Dates {
 }
 
 // wasSetAfter reports whether a file's mtime was set after some moment, which came before its last save. That has some dates.
-// If they lack the mtime, only one that no write can have given is known to have been set, and it counts as set with the save.
 func (t *laterTimes) wasSetAfter(moment int64, file *meta.Attr, saved contents.Dates) bool {
 	switch saved.Mtime {
 	case 0:
-		return file.Mtime < cmp.Or(saved.Decided, t.replaced)-int64(maxSkew) || file.Mtime > file.Ctime+int64(maxSkew)
+		return !t.mayBeOfSave(file, saved.Decided) // it then counts as set with the save
 	case file.Mtime:
 		return saved.Mtime != saved.Decided && saved.Decided > moment
 	default:
 		return true
 	}
+}
+
+// mayBeOfSave reports whether a file's mtime may come from a save that has recorded none. Written is when that save's draft was last
+// written, or 0. The cell takes that time if it lies between the former mtime and its own present, and otherwise dates the save itself.
+func (t *laterTimes) mayBeOfSave(file *meta.Attr, written int64) bool {
+	isCells := file.Mtime == file.Ctime
+	if written != 0 {
+		return file.Mtime == written || isCells && (file.Mtime < written || written <= t.replacedMtime)
+	}
+	isRecent := min(t.replacedMtime, t.replacedCtime)-int64(maxSkew) <= file.Mtime && file.Mtime <= file.Ctime+int64(maxSkew)
+	return isCells || isRecent && file.Mtime == asStamp(file.Mtime)
+}
+
+// stampNanos end each time that a mount gives a write. So a new file needs no list of writes to show that its mtime was not set.
+const stampNanos = 777
+
+// asStamp puts a time off by less than a microsecond, if at all.
+func asStamp(moment int64) int64 {
+	const microsecond = int64(time.Microsecond)
+	return moment + (stampNanos-moment%microsecond+microsecond)%microsecond
 }
 
 // maySetTimes takes nil for the certificate's user.
@@ -148,7 +166,7 @@ func isOnlyStamped(before, after *meta.Attr) bool {
 
 // stamp dates a change that this machine makes to a draft. It needs mu.
 func (n *node) stamp() int64 {
-	n.times.ctime = max(n.clock.now(), n.times.ctime+1) // the clock may be a little behind the cell's
+	n.times.ctime = asStamp(max(n.clock.now(), n.times.ctime+1)) // the clock may be a little behind the cell's
 	return n.times.ctime
 }
 

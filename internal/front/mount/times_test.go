@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"ledgerline/meta"
 )
 
 var (
@@ -282,19 +281,17 @@ func TestTheTimesOfASaveOutlastTheKernelsMemory(t *testing.T) {
 }
 
 func TestAWriterWhoIsNotTheOwnerKeepsItsTimesThroughAClose(t *testing.T) {
-	for _, rules := range []meta.Rules{meta.Rules5, meta.NewestRules} {
-		r := newRigUnder(t, rules)
-		admin, user := othersFile(r, 0o666)
-		file := r.open(user.path("f"))
-		must(file.WriteString("new"))
-		r.want(giveTime(file), syscall.EPERM)
-		before := must(file.Stat())
-		r.ok(file.Close())
-		if effect := effectOf(before, must(os.Stat(file.Name()))); effect != "" {
-			t.Errorf("under rules %d, the close had the effect %q", rules, effect)
-		}
-		r.holds(admin.path("f"), "new")
+	r := newRig(t)
+	admin, user := othersFile(r, 0o666)
+	file := r.open(user.path("f"))
+	must(file.WriteString("new"))
+	r.want(giveTime(file), syscall.EPERM)
+	before := must(file.Stat())
+	r.ok(file.Close())
+	if effect := effectOf(before, must(os.Stat(file.Name()))); effect != "" {
+		t.Errorf("the close had the effect %q", effect)
 	}
+	r.holds(admin.path("f"), "new")
 }
 
 func TestAWrongClockDatesNoFile(t *testing.T) {

@@ -180,7 +180,7 @@ func (fs *filesystem) saveBeforeNaming(inode, locked, into uint64) error {
 }
 
 // saveBeforeUnlock comes before some locks are given up, which may have guarded other files that their user has mapped and closed.
-// Only the process that opened such a file is told of a failure. No work lock may be held.
+// Only the process that opened such a file is known to rely on them. It is told of a failure, which drops the changes. No work lock may be held.
 func (fs *filesystem) saveBeforeUnlock(ending locks) (failure error) {
 	for _, h := range fs.unattendedHandles() {
 		guards := ending.matching(func(l lock) bool {
@@ -191,12 +191,22 @@ func (fs *filesystem) saveBeforeUnlock(ending locks) (failure error) {
 		}
 		fs.collectMappedWrites(h.node)
 		err := fs.saveUnreported(h)
-		fs.updateKernel(h.node)
 		if err != nil && guards.any(func(l lock) bool { return h.isOfProcess(l.pid) }) {
 			failure = fmt.Errorf("a lock was given up before inode %d was saved: %v", h.node.inode, err)
+			fs.dropUnreported(h, failure)
 		}
+		fs.updateKernel(h.node)
 	}
 	return failure
+}
+
+// dropUnreported keeps what mappings have written from being saved later.
+func (fs *filesystem) dropUnreported(h *handle, why error) {
+	h.node.work.Lock()
+	defer h.node.work.Unlock()
+	if h.unreported.Load() && h.node.draft != nil {
+		_ = fs.abandon(h.node, why) // the failure is its writers'
+	}
 }
 
 // finalError is for a call by name, which the kernel would make again after ESTALE.

@@ -91,9 +91,22 @@ func TestALockFileIsNotGivenUpInSilenceBeforeWhatWasMappedIsSaved(t *testing.T) 
 	r.ok(mapping.order("unmap", 0, "-"))
 	gatewaytest.Eventually(t, "its release keeps trying", func() bool { return len(here.fs.retries.all()) > 0 })
 	err := flock(guard, syscall.LOCK_UN)
-	r.ok(flock(guard, syscall.LOCK_EX))
 	r.ok(os.Rename(r.storeDir+".away", r.storeDir))
 	r.want(err, syscall.EIO)
+	gatewaytest.Eventually(t, "its release has ended", func() bool { return len(here.fs.retries.all()) == 0 })
+	r.holds(there.path("new"), strings.Repeat("\x00", page))
+}
+
+func TestALockFileIsGivenUpOnceWhatWasMappedIsSaved(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	guard := r.open(here.path("lock"))
+	r.ok(flock(guard, syscall.LOCK_EX))
+	mapping := r.link(here.path("new"))
+	r.ok(os.Rename(r.storeDir, r.storeDir+".away"))
+	r.ok(mapping.order("unmap", 0, "-"))
+	gatewaytest.Eventually(t, "its release keeps trying", func() bool { return len(here.fs.retries.all()) > 0 })
+	r.ok(os.Rename(r.storeDir+".away", r.storeDir))
 	r.ok(flock(guard, syscall.LOCK_UN))
 	r.holdsLarge(there.path("new"), []byte(linked))
 }

@@ -64,7 +64,7 @@ func HistoryOf(store *blob.Store, file *meta.Attr) (History, error) {
 	save := saveOf(file.Locator)
 	stored, err := store.Writes(context.Background(), file)
 	if err == nil && stored == nil {
-		return History{began: save, filled: int64(file.Size), writes: []savedWrite{{Extent{0, int64(file.Size)}, save}}}, nil
+		return wholeHistory(save, int64(file.Size)), nil
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, blob.ErrCorrupt) {
 		return History{forgotten: save}, err
@@ -74,6 +74,11 @@ func HistoryOf(store *blob.Store, file *meta.Attr) (History, error) {
 		return History{forgotten: save}, nil
 	}
 	return h, nil
+}
+
+// wholeHistory is that of a save which has written all of a file.
+func wholeHistory(save uint64, size int64) History {
+	return History{began: save, filled: size, writes: []savedWrite{{Extent{0, size}, save}}}
 }
 
 // IsLost reports whether it says nothing even of the save that a file points at.
@@ -143,10 +148,16 @@ func (h History) WrittenSince(base, newer client.Content) (written Extents) {
 }
 
 // HistoryAfter returns what to store with a draft of some size and dates that is to replace what a file points at.
-// That is nil if HistoryOf would say as much without, as for every file that is written from start to end and saved once.
-func (e *Edits) HistoryAfter(store *blob.Store, file *meta.Attr, size int64, dates Dates) []byte {
-	if e.untracked {
+// That is nil for a new file that is written from start to end, since most files are saved only so, and HistoryOf needs no list for them.
+func (e *Edits) HistoryAfter(store *blob.Store, file *meta.Attr, size int64, dates Dates, isNew bool) []byte {
+	isNew = isNew && file.Size == 0
+	if e.untracked && isNew {
 		return nil
+	}
+	if e.untracked {
+		h := wholeHistory(file.Version, size)
+		h.Dates = dates
+		return h.encode()
 	}
 	h, _ := HistoryOf(store, file) // what is forgotten can only cause a conflict, which is no reason to fail this save
 	if e.whole || isBlank(file) {
@@ -160,7 +171,7 @@ func (e *Edits) HistoryAfter(store *blob.Store, file *meta.Attr, size int64, dat
 		// Whoever has seen a save since began finds these bytes by the size. To all others they are new, however long the file was.
 		h.add(written.Within(Extents{grown}), h.began)
 		written.Remove(grown)
-		if file.Size == 0 && len(written) == 0 {
+		if isNew && len(written) == 0 {
 			return nil
 		}
 	}

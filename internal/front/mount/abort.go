@@ -1,0 +1,78 @@
+package mount
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"strconv"
+	"time"
+)
+
+// This file is about the files that are still open, as far as the mount has heard, when the kernel ends the connection.
+// Any unmount drops the releases that have not been sent. A forced one also cuts off those who are still writing.
+
+// leavingTime is how long an unmount may take to leave the directory, once it has ended the connection.
+const leavingTime = time.Second / 2
+
+// releaseClosedFiles makes up for the dropped releases. A file that may be unfinished is left as by a mount that dies.
+func (m *Mount) releaseClosedFiles() (err error) {
+	open := m.fs.handles.drain()
+	held := map[*handle]bool{}
+	for _, h := range open {
+		held[h] = h.writes() && m.fs.holdsForWriting(h.process, h.node) // first, since the cut may end that process
+	}
+	isBusy := len(open) > 0 && m.fs.staysOnItsDirectory()
+	inUse := map[*node]bool{}
+	for _, h := range open {
+		h.released.Store(true)
+		h.view.endWriting()
+		if h.writes() && (held[h] || m.fs.mayBeUnfinished(h, isBusy)) {
+			inUse[h.node] = true
+			err = m.errStillInUse()
+		}
+	}
+	for _, h := range open {
+		if !inUse[h.node] {
+			err = errors.Join(err, m.fs.release(h))
+		}
+	}
+	return err
+}
+
+// staysOnItsDirectory shows that a forced unmount has found the mount busy, with any file or directory.
+func (fs *filesystem) staysOnItsDirectory() bool {
+	for began := time.Now(); fs.isOnItsDirectory(); time.Sleep(releaseTime) {
+		if time.Since(began) > leavingTime {
+			return true
+		}
+	}
+	return false
+}
+
+// mayBeUnfinished is for a writer's handle. Only mappings write after the last close, so on a busy mount
+// no other has anything left that is worth the risk of a holder whom /proc hides.
+func (fs *filesystem) mayBeUnfinished(h *handle, isBusy bool) bool {
+	if !h.mayBeClosed.Load() || isBusy && (h.process == 0 || !h.unreported.Load()) {
+		return true
+	}
+	if !h.node.hasDraft() {
+		return false
+	}
+	entries, _ := os.ReadDir("/proc") // without it, the handle has no process
+	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
+		process, err := strconv.ParseUint(entry.Name(), 10, 32)
+		return err == nil && fs.holdsForWriting(uint32(process), h.node)
+	})
+}
+
+// holdsForWriting reports whether a process has a descriptor or a mapping through which it can write a file.
+func (fs *filesystem) holdsForWriting(process uint32, n *node) bool {
+	writes := func(descriptor uint64) bool {
+		return hasMode(process, descriptor, 0o200) || hasMode(process, descriptor, 0o600)
+	}
+	return slices.ContainsFunc(fs.mappingsIn(process, n), isSharedForWriting) || slices.ContainsFunc(fs.descriptorsIn(process, n), writes)
+}
+
+func isSharedForWriting(permissions string) bool {
+	return permissions[1] == 'w' && permissions[3] == 's'
+}

@@ -1,0 +1,38 @@
+package mount
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/internal/front/mount/mounttest"
+)
+
+// unreleased drops every release, as an abort does with those that are on their way.
+type unreleased struct{ fuse.RawFileSystem }
+
+func (unreleased) Release(<-chan struct{}, *fuse.ReleaseIn) {}
+
+func TestAForcedUnmountSavesWhatWasUnmappedAndNothingThatIsMapped(t *testing.T) {
+	mounttest.NeedRoot(t, "to force an unmount")
+	for _, flags := range []int{unix.MNT_FORCE, unix.MNT_FORCE | unix.MNT_DETACH} {
+		r := newRig(t)
+		there := r.mount()
+		r.intercept = func(served fuse.RawFileSystem) fuse.RawFileSystem { return unreleased{served} }
+		m, stop := r.mountOn(mounttest.Dir(t), 0)
+		r.ok(r.link(m.path("unmapped")).order("unmap", 0, "-"))
+		r.link(m.path("mapped"))
+		must(os.Stat(m.path("mapped"))) // Linux hands over its pages
+		_ = unix.Unmount(m.dir, flags)  // it ends the connection even if the mount is busy
+		gatewaytest.Eventually(t, "the mount ends", m.fs.cell.closed.Load)
+		if stop() == nil {
+			t.Error("the mount reports no loss")
+		}
+		r.holds(there.path("unmapped"), linked)
+		r.holds(there.path("mapped"), strings.Repeat("\x00", page))
+	}
+}
