@@ -28,3 +28,19 @@ Nothing was timed.
 - Linux does not wait for a mapping's pages in such a `syncfs`. So read-write descriptors get `FOPEN_DIRECT_IO`, and a shared mapping of one gives `ENODEV`.
 - In a vault each save is followed by `Abandon`, and the close saves once more. A mount that dies between the two leaves a part that settles. The save carries that flag too, which closes the gap under rules 7.
 - The mount reads the length of a long call from `/proc`, and saves after its last part. It saves each part if it cannot see the caller. A call that Linux cuts short for a bad address is saved only by the next write or the close.
+
+## Reversed (RL6)
+
+That default was the wrong one. Debian 12 has Linux 6.1, so even root's mount saved at each write. `tar` failed at 4.5 MiB, Python's `copy2` at 11 MiB and `cp` at 46 MiB. One failed copy left 1 GiB in the trash, and a third copy of 20 MiB filled a volume's, so that another user's `touch` got `ENOSPC`.
+It was not even safer: a crash replaced a good file with half of one.
+
+| Option | Result |
+|---|---|
+| Append in linear time | It needs a new format of blobs and a voted write for each call. Half-written files still show, and mappings still fail. Not built. |
+| Save when idle | `syncfs` still returns first, and each save leaves the whole file in the trash. Not built. |
+| Save at `close` and `fsync` on every mount | Chosen. A copy of 200 MiB took 1.1 s and 200 MiB of the store. JuiceFS, gocryptfs and sshfs were tried, and their `syncfs` saves no open file either. |
+
+The limit is Linux's, and the mount names it once as it starts. `-o sync` is Linux's own flag, with which it sends an `fsync` after each write, so nothing has to find the end of a long call. It sends none after `ftruncate` or `fallocate`, which the mount saves itself.
+`writethrough.go`, of 223 lines, is in commit f0a342a9.
+
+Tests: `TestAMountThatHearsNoSyncfsSavesAtCloseAndFsync`, `TestAMountSaysOnceThatItHearsNoSyncfs`, `TestASynchronousMountSavesEachChange`.

@@ -45,3 +45,19 @@ Test: `TestAMergeKeepsALaterMtimeWhateverSaveCameWithIt`, six of whose twelve ca
 
 A time between the former mtime and the present is still replaced after such a save, as the script in `test/known` shows. The cell then holds the same as if the other had written at that time and saved later.
 Letting it stand would hide the merge from whoever goes by the mtime. A list for every save would end it for mounts, at one more object in the store for each file. That was not built.
+
+## The third fix
+
+| Save | Option | Verdict |
+|---|---|---|
+| It replaces a file, or fills an empty one. | Store a list. | Chosen, at one more object for each such save. |
+| It is not the owner's. | Record the mtime. | The list has it already, as the time of the last write. The cell takes that or its own present, which equals the ctime. Any other was set. |
+| It is a new file's first. | Store a list. | That would double the objects and syncs of nearly every file. |
+| | Store one if another mount has the file open. | No reply says so. |
+| | Let the time stand in doubt. | It hides the merge from `rsync`. |
+| | End each write's time in 777 ns. | Chosen. It costs nothing, and moves a time by less than a microsecond. |
+
+A `touch` after a save without a list leaves the mtime equal to the ctime, and so does a save that the cell dates. The attributes are the same, so a merge replaces that present with a later one.
+A save by a mount of 0.6.0 that replaces a file has neither a list nor the mark, so its time now stands, as on a local disk.
+
+Tests: `TestAMergeKeepsARecentMtimeThatWasSetAfterAnySave` and `TestAMergeKeepsTheTimeOfATouchAfterARewrite`, which replace the script.

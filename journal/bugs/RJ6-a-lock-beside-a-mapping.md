@@ -33,3 +33,12 @@ A mapping still moves on if it shares its version with the locker or a writer, s
 ## Attacked
 
 A change in place still tears both readers, as the script in `test/known` now shows. A rewrite in several saves tore a `pread` too ([RW2](RW2-a-rewrite-in-steps.md)), and still does if it leaves holes.
+
+## The second fix
+
+How the file was changed no longer matters. Any lock, shared or exclusive, leaves a bystander's mapping its version, and gives its `pread` `ESTALE`. Dropping only the test for a replaced file passed the script, but an exclusive lock still tore a `pread` after a change in place.
+A locker with two descriptors of the file was taken to have inherited the reader's. Its descriptors are now asked which view they are of.
+
+A mapping still moves when its own machine writes the file, or locks it through the same view. Linux has one set of pages for a view, and processes on one machine must see each other's writes, as on a local disk.
+
+`TestAnotherProcessesLockTearsNoMappingAndNoReadByOffset` now has those cases, and replaces the script.

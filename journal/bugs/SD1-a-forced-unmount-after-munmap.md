@@ -19,3 +19,13 @@ None. To release a handle whose process has let go of the file would lock half a
 ## Test
 
 The known script `SD1-a-forced-unmount-drops-a-finished-mapping`.
+
+## The later fix
+
+The abort wakes the mount before the unmount has left the directory, so an idle mount looked busy. It now waits half a second for that.
+On a mount that is busy indeed, a closed file with mapped writes is saved unless `/proc` shows some process that maps it for writing or has a writer's descriptor. Asking only the opener was tried first, and misses a child that has inherited the mapping.
+The same look keeps `umount -f -l` from saving a mapping that is still being written, which [TK1](TK1-a-forced-unmount.md) had left.
+
+A writer that dies of the abort before that look has the pages saved that Linux had already handed over. Linux sends the same requests for `munmap` as for a death, and a writer that is killed a moment earlier leaves the same, as on a disk. A vault takes such a file for a part.
+
+Test: `TestAForcedUnmountSavesWhatWasUnmappedAndNothingThatIsMapped`, which replaces the script.

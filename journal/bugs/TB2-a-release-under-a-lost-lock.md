@@ -31,3 +31,15 @@ By the code, another thread's change of a name that is still being tried when th
 ## Attacked
 
 The change was read, and the case that first showed the bug passes, with and without its trigger.
+
+## The second fix
+
+An unlock waits for each change that its user began while the lock was held: a call of another thread, a save, or a release (`attempts.go`).
+To wait for all of the user's changes would let one call to a cell that is down delay every unlock. To fail them would fail programs that have nothing to do with the lock.
+
+A change that has ended in `EIO` may still lie in a gateway. The client now follows it with the probe that it had for opens, and no lease is released until that is answered. After 30 s the mount ends its session, which fences the change.
+Ending the session at once was rejected, since it costs all other users their locks.
+
+What the locker's own process wrote through a mapping of another file, and cannot be saved, is dropped, and the unlock fails. It used to be saved later. Another process's is still tried again: nothing shows that the lock guards it, and nobody could be told of the loss.
+
+Tests: those of `attempts_test.go`, and `TestALockFileIsNotGivenUpInSilenceBeforeWhatWasMappedIsSaved`.

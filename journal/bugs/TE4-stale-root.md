@@ -38,3 +38,9 @@ What remains is shown by `mount.TestAMountsRootIsNotStaleWhileTheFirstCellIsDown
 ## Attacked again
 
 With the first cell paused, over 30 commands were run in the second, beside those of 0.5.0. None newly needed the first cell. A mount started and saved a file.
+
+## The third fix
+
+The stand-in shows the present as its times, the size 0 and one link, which programs take for "not counted". The last times that the first cell showed would hide a change that it confirmed to somebody else just before it went down.
+
+Test: `TestTheRootShowsThePresentWhileTheFirstCellIsDown`. The known test demanded the true mtime or a refusal, and no mount can give either.
