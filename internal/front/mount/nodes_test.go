@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -25,15 +26,20 @@ func TestAFileHandleOpensNoOtherFileAfterARemount(t *testing.T) {
 		return handle
 	}
 	before, after := r.mount(), r.mount()
-	old := handleOfSecondView(before, "public")
-	own := handleOfSecondView(after, "closed")
-	top := int(r.openWith(after.dir, os.O_RDONLY).Fd())
-	r.ok(unix.Close(must(unix.OpenByHandleAt(top, own, unix.O_RDONLY))))
-	fd, err := unix.OpenByHandleAt(top, old, unix.O_RDONLY)
-	if err == nil {
-		unix.Close(fd)
+	var old, own []unix.FileHandle
+	for i := range 8 { // how far the IDs run varies a little
+		old = append(old, handleOfSecondView(before, fmt.Sprint("public", i)))
+		own = append(own, handleOfSecondView(after, fmt.Sprint("closed", i)))
 	}
-	r.want(err, unix.ESTALE)
+	top := int(r.openWith(after.dir, os.O_RDONLY).Fd())
+	for i := range old {
+		r.ok(unix.Close(must(unix.OpenByHandleAt(top, own[i], unix.O_RDONLY))))
+		fd, err := unix.OpenByHandleAt(top, old[i], unix.O_RDONLY)
+		if err == nil {
+			unix.Close(fd)
+		}
+		r.want(err, unix.ESTALE)
+	}
 }
 
 func TestTheRootShowsThePresentWhileTheFirstCellIsDown(t *testing.T) {
