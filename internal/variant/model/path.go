@@ -227,6 +227,8 @@ func (s *search) step() meta.Code {
 
 func (s *search) follow(link *inode) meta.Code {
 	switch {
+	case s.flag(meta.NoSymlinks):
+		return meta.Loop
 	case s.isLight() && s.symlinks == meta.LightSymlinks:
 		return meta.NeedsHeavy
 	case s.symlinks == meta.HeavySymlinks:
@@ -278,7 +280,7 @@ func (r *request) subject() (*inode, meta.Code) {
 	if r.Handle == 0 {
 		s := r.newSearch(r.Path)
 		code := s.walk(r.At, 0)
-		if code == meta.OK && s.isLedToRoot() && !s.isBeforeVersion7() {
+		if code == meta.OK && s.isLedToRoot() {
 			code = meta.Loop
 		}
 		return s.current, code
