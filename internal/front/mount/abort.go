@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"slices"
@@ -19,24 +20,38 @@ func (m *Mount) releaseClosedFiles() (err error) {
 	open := m.fs.handles.drain()
 	held := map[*handle]bool{}
 	for _, h := range open {
-		held[h] = h.writes() && m.fs.holdsForWriting(h.process, h.node) // first, since the cut may end that process
+		held[h] = h.writes() && m.fs.holdsForWriting(cmp.Or(h.process, h.writingOpener), h.node) // first, since the cut may end that process
 	}
 	isBusy := len(open) > 0 && m.fs.staysOnItsDirectory()
 	inUse := map[*node]bool{}
 	for _, h := range open {
 		h.released.Store(true)
 		h.view.endWriting()
-		if h.writes() && (held[h] || m.fs.mayBeUnfinished(h, isBusy)) {
+		held[h] = held[h] || h.writes() && (!h.mayBeClosed.Load() || m.fs.isHeldByAnybody(h.node))
+		// Only mappings write after the last close. So on a busy mount no other file has anything left that is worth the risk of a hidden holder.
+		mayBeHeld := h.writes() && isBusy && (h.process == 0 || !h.unreported.Load())
+		if held[h] || mayBeHeld {
 			inUse[h.node] = true
 			err = m.errStillInUse()
 		}
 	}
 	for _, h := range open {
-		if !inUse[h.node] {
+		if held[h] {
+			m.fs.leaveAsPart(h)
+		} else if !inUse[h.node] {
 			err = errors.Join(err, m.fs.release(h))
 		}
 	}
 	return err
+}
+
+// leaveAsPart is for a writer that was cut off, and may just have closed a copy of its descriptor.
+func (fs *filesystem) leaveAsPart(h *handle) {
+	h.node.work.Lock()
+	defer h.node.work.Unlock()
+	if h.progress.hasShare() {
+		_ = fs.takeBackWhole(h) // the mount reports a loss either way
+	}
 }
 
 // staysOnItsDirectory shows that a forced unmount has found the mount busy, with any file or directory.
@@ -49,19 +64,12 @@ func (fs *filesystem) staysOnItsDirectory() bool {
 	return false
 }
 
-// mayBeUnfinished is for a writer's handle. Only mappings write after the last close, so on a busy mount
-// no other has anything left that is worth the risk of a holder whom /proc hides.
-func (fs *filesystem) mayBeUnfinished(h *handle, isBusy bool) bool {
-	if !h.mayBeClosed.Load() || isBusy && (h.process == 0 || !h.unreported.Load()) {
-		return true
-	}
-	if !h.node.hasDraft() {
-		return false
-	}
-	entries, _ := os.ReadDir("/proc") // without it, the handle has no process
+// isHeldByAnybody also finds a child that has inherited a descriptor or a mapping.
+func (fs *filesystem) isHeldByAnybody(n *node) bool {
+	entries, _ := os.ReadDir("/proc") // it may show none
 	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
 		process, err := strconv.ParseUint(entry.Name(), 10, 32)
-		return err == nil && fs.holdsForWriting(uint32(process), h.node)
+		return err == nil && fs.holdsForWriting(uint32(process), n)
 	})
 }
 

@@ -75,7 +75,6 @@ func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 	if isRefusal(err) && slices.ContainsFunc(n.openHandles(), func(h *handle) bool { return h.made }) {
 		// The kernel asks within the open that made the file, and EAGAIN would say that this had changed nothing.
 		err = fmt.Errorf("inode %d was made, and then: %v", n.inode, err)
-		n.failed.Store(true)
 	}
 	if err != nil && err != syscall.ESTALE {
 		return fs.status(err)
@@ -221,7 +220,7 @@ func (fs *filesystem) setAttr(v *view, header *fuse.InHeader, request meta.Reque
 
 // sendAttributes leaves in the request the user who was allowed to set them.
 func (fs *filesystem) sendAttributes(n *node, header *fuse.InHeader, request *meta.Request) error {
-	p := n.placeFor(header.Pid)
+	p, hadNoMode := n.placeFor(header.Pid), n.stored().Mode == 0
 	reply, err := fs.reach(n, p, *request, fs.cell.do)
 	if errors.Is(err, meta.NotPermitted) && fs.shared && onlyDropsPrivilege(*request, n.stored()) {
 		request.As, request.IfVersion = superuser, n.stored().Version
@@ -231,6 +230,9 @@ func (fs *filesystem) sendAttributes(n *node, header *fuse.InHeader, request *me
 		return staleIfGone(err)
 	}
 	fs.observe(n, &reply.Attr)
+	if hadNoMode && request.Set&meta.SetMode != 0 {
+		fs.noteFirstMode(n)
+	}
 	return nil
 }
 

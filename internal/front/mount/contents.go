@@ -155,7 +155,7 @@ func (fs *filesystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 	if err != nil {
 		fs.breakOffDeposit(h, err)
 	} else if count < len(data) {
-		_ = fs.noteFailedChange(h, syscall.ENOSPC)
+		_ = h.noteFailedChange(syscall.ENOSPC)
 	}
 	if in.Offset/idleBytes != (in.Offset+uint64(count))/idleBytes {
 		go fs.dropIdlePages(h.view) // it may wait for this write's pages
@@ -198,6 +198,7 @@ func (fs *filesystem) writePart(h *handle, d *draft, in *fuse.WriteIn, data []by
 		return written, err
 	}
 	written = contents.Extent{Start: start, End: start + int64(count)}
+	h.progress.noteWritten(written)
 	v.endPart(part{handle: h, thread: in.Pid, next: in.Offset + uint64(count), end: written.End, unseen: unseen, inPlace: !appends})
 	return written, nil
 }
@@ -265,7 +266,7 @@ func (fs *filesystem) allocate(h *handle, in *fuse.FallocateIn) error {
 	h.view.expectGap(end)
 	err := fs.takeInNewest(h.node)
 	if err != nil {
-		return fs.noteFailedChange(h, err)
+		return h.noteFailedChange(err)
 	}
 	zeroes := in.Mode&(unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_ZERO_RANGE) != 0
 	if zeroes {
@@ -327,7 +328,7 @@ func (fs *filesystem) resize(h *handle, size int64, from origin) error {
 		err = fs.mergeIfBehind(h.node) // the open has asked the cell
 	}
 	if err != nil {
-		return fs.noteFailedChange(h, err)
+		return h.noteFailedChange(err)
 	}
 	return fs.edit(h, uint64(size), fs.lockBetweenWrites, func(n *node, d *draft) (effect, error) {
 		if from == byDescriptor && size < d.size && h.mayCutUnseen(size) {
@@ -338,6 +339,9 @@ func (fs *filesystem) resize(h *handle, size int64, from origin) error {
 			return effect{}, err
 		}
 		n.noteCut(size)
+		if size == 0 {
+			h.progress.noteEmptied()
+		}
 		n.edits.Resize(d.size, size)
 		d.size = size
 		d.blank = d.blank || size == 0
@@ -353,7 +357,7 @@ func (fs *filesystem) truncate(v *view, caller fuse.Caller, size int64) error {
 	}
 	err = fs.resize(h, size, byName)
 	if err == nil {
-		err = fs.saveChange(h, h)
+		err = fs.saveChange(h, new(closer))
 	}
 	return cmp.Or(err, fs.release(h))
 }
@@ -368,8 +372,8 @@ func (fs *filesystem) truncateOpen(h *handle, size int64) error {
 }
 
 // saveChange is save within the call that has made a change, for which Linux sends no fsync.
-func (fs *filesystem) saveChange(h, closing *handle) error {
-	err := fs.save(h, closing)
+func (fs *filesystem) saveChange(h *handle, by *closer) error {
+	err := fs.save(h, by)
 	if err != nil {
 		return fs.withdraw(h, err)
 	}
@@ -407,24 +411,27 @@ func (fs *filesystem) edit(h *handle, end uint64, lock func(*node), apply change
 	lock(h.node)
 	defer h.node.work.Unlock()
 	err := fs.editLocked(h, end, apply)
-	if err != nil {
-		h.node.failed.Store(true)
+	if err == nil {
+		h.progress.killed = false // another process goes on with the descriptor
 	}
 	return err
 }
 
 func (fs *filesystem) editLocked(h *handle, end uint64, apply change) (err error) {
-	defer func() { fs.noteChange(h, err) }()
-	if end > maxFileBytes {
-		return syscall.EFBIG
-	}
+	defer func() { h.noteChange(err) }()
 	n := h.node
 	if h.failure != nil {
 		return h.failure
 	}
 	err = fs.mayChange(n, h.user)
+	if err == nil {
+		err = asFailedSave(n, fs.takeBackWhole(h))
+	}
 	if err != nil {
 		return err
+	}
+	if end > maxFileBytes {
+		return syscall.EFBIG
 	}
 	mayRetry := true
 	for try := 0; mayRetry && try < maxCommits; try++ {

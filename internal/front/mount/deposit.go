@@ -1,21 +1,26 @@
 package mount
 
 import (
-	"cmp"
-	"context"
 	"errors"
+	"slices"
+	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"ledgerline/client"
 	"ledgerline/meta"
 )
 
 // This file is about files in a vault, which settle some time after the cell has closed their last writer's handle.
 // progress.go decides whether they may.
 
-// depositRest is the wait between two tries to tell the cell whether a deposit is whole.
-const depositRest = time.Second
+const (
+	// depositRest is the wait between two tries to tell the cell whether a deposit is whole.
+	depositRest = time.Second
+	// takeoverTime is how long an open waits for another mount's writer. It outlasts the session of one that has died.
+	takeoverTime = sessionTTL + 5*time.Second
+)
 
 // returnsToDeposit reports whether the process that made a file in a vault is opening it for the
 // second time. Later times do not count, or else it would keep the file unlocked by polling it.
@@ -52,24 +57,43 @@ func (fs *filesystem) mayBeInVault(n *node) bool {
 // isDeposit reports whether a vault may come to lock a file.
 func (fs *filesystem) isDeposit(n *node) bool { return n.stored().Nlink > 0 && fs.mayBeInVault(n) }
 
-// isBlank reports whether no bytes of a file are stored. The cell takes such a file for a part if a writer's session ends.
-func isBlank(attr meta.Attr) bool { return attr.Digest == meta.Digest{} }
-
-// keepTrying repeats a try in the background, until it reports that it is done or the mount ends.
+// keepTrying repeats a try until it reports that it is done, or the mount ends.
 func (fs *filesystem) keepTrying(try func() (done bool)) {
-	go func() {
-		for done := false; !done; done = fs.cell.closed.Load() || try() {
-			time.Sleep(depositRest)
+	for !fs.cell.closed.Load() && !try() {
+		time.Sleep(depositRest)
+	}
+}
+
+// openAlone opens a writer's handle in the cell. In a vault it waits for any other mount's, since only one can know that a deposit is whole.
+func (fs *filesystem) openAlone(h *handle) error {
+	writesInCell := func(other *handle) bool { return other.writes() || other.keepsUnsettled }
+	deadline := time.Now().Add(takeoverTime - time.Duration(haste.Load()))
+	for rest := releaseTime; ; rest = min(2*rest, longestRest) {
+		request := meta.Request{Access: h.access, As: h.user}
+		if !slices.ContainsFunc(h.node.openHandles(), writesInCell) {
+			request.Flags = meta.IfClosed
 		}
-	}()
+		_, err := fs.cell.inSession(func(session *client.Session) (*meta.Reply, error) { return fs.openIn(h, session, request) })
+		if !errors.Is(err, meta.Conflict) {
+			return err
+		}
+		if time.Now().After(deadline) {
+			fs.Log.Error("a file in a vault was not opened for writing, since another client is writing it", "inode", h.node.inode)
+			return syscall.EBUSY
+		}
+		time.Sleep(rest)
+	}
 }
 
 // closeInCell closes the cell's handle, once the file has been detached.
 func (fs *filesystem) closeInCell(h *handle) {
 	if h.id == 0 || !h.writes() && !h.keepsUnsettled || !fs.mayBeInVault(h.node) {
 		closeHandle(h.session, h.node.inode, h.id)
-	} else if !fs.closeDeposit(h) {
-		fs.keepTrying(func() bool { return fs.closeDeposit(h) })
+		return
+	}
+	done := fs.closeDeposit(h)
+	if !done {
+		go fs.keepTrying(func() bool { return fs.closeDeposit(h) })
 	}
 }
 
@@ -78,40 +102,15 @@ func (fs *filesystem) closeInCell(h *handle) {
 func (fs *filesystem) closeDeposit(h *handle) bool {
 	n := h.node
 	n.work.Lock()
-	var err error
-	if h.progress.hasGoneOn() {
-		err = fs.refresh(n) // another's save may have taken the mark away
-	}
-	if !isUnanswered(err) {
-		err = cmp.Or(fs.markPart(h), fs.keepBlankWhole(h))
-	}
-	mustNotLapse := h.hasLeftBlank() && !h.mayHaveLapsed()
+	err := fs.concludeDeposit(h)
+	mustNotLapse := h.mayLoseBlank() && !h.mayHaveLapsed()
 	n.work.Unlock()
 	if isUnanswered(err) {
 		return false
-	}
-	if n.failed.Load() && isBlank(n.stored()) && fs.isDeposit(n) {
-		return isClosed(h.lost) || fs.closeThroughLastSession(h)
 	}
 	n.whileClosing(func() {
 		err = tryToClose(h.session, n.inode, h.id)
 		_ = fs.refresh(n) // at worst the ctime advances
 	})
 	return !isUnanswered(err) && !(mustNotLapse && h.mayBeLost())
-}
-
-// closeThroughLastSession reports whether it has closed a handle. The cell leaves a file without contents unlocked if its
-// last writer's session ends, as when a mount dies (spec/SPEC.md §13). So a session is opened to be that last writer.
-func (fs *filesystem) closeThroughLastSession(h *handle) bool {
-	last, err := fs.cell.client.OpenSession(context.Background(), sessionTTL)
-	if err != nil {
-		return false
-	}
-	defer last.Close(context.Background()) // it expires otherwise
-	request := meta.Request{Op: meta.OpOpen, Access: meta.Write, Flags: meta.Created, As: fs.vetted()}
-	_, err = fs.reach(h.node, h.place, request, senderOf(last))
-	if err != nil && !errors.Is(err, meta.Retained) && !errors.Is(err, meta.NotFound) {
-		return false
-	}
-	return !isUnanswered(tryToClose(h.session, h.node.inode, h.id)) // a later try needs a last writer again
 }

@@ -74,79 +74,83 @@ func TestTheTimesOfADraftDoNotOutliveIt(t *testing.T) {
 
 func TestAVaultDoesNotLockWhatAFailedDepositLeaves(t *testing.T) {
 	for _, caller := range bothCallers {
-		r := newRig(t)
-		r.makeVault("v")
-		r.ok(r.session.SetQuota(t.Context(), "v", 100, quotaBytes))
-		m := r.mountAs(caller, 0)
-		r.want(m.write("v/quota", tooMuch), syscall.ENOSPC)
-		r.awaitReleases(m)
-		r.want(r.withoutStore(m, func() error { return m.write("v/store", "text") }), syscall.EIO)
-		bystander := r.open(m.path("v/shared"))
-		r.want(m.write("v/shared", tooMuch), syscall.ENOSPC)
-		gatewaytest.Eventually(t, "the failed writer's release drops its draft", func() bool { return !m.nodeOf(bystander).hasDraft() })
-		r.ok(bystander.Close())
-		r.awaitReleases(m)
-		r.holds(m.path("v/quota"), "") // its maker looks at it
+		underEachRules(t, func(t *testing.T, r *rig) {
+			r.makeVault("v")
+			r.ok(r.session.SetQuota(t.Context(), "v", 100, quotaBytes))
+			m := r.mountAs(caller, 0)
+			r.want(m.write("v/quota", tooMuch), syscall.ENOSPC)
+			r.awaitReleases(m)
+			r.want(r.withoutStore(m, func() error { return m.write("v/store", "text") }), syscall.EIO)
+			bystander := r.open(m.path("v/shared"))
+			r.want(m.write("v/shared", tooMuch), syscall.ENOSPC)
+			gatewaytest.Eventually(t, "the failed writer's release drops its draft", func() bool { return !m.nodeOf(bystander).hasDraft() })
+			r.ok(bystander.Close())
+			r.awaitReleases(m)
+			r.holds(m.path("v/quota"), "") // its maker looks at it
 
-		// What was deposited, empty or not, must settle all the same.
-		r.ok(m.write("v/empty", ""))
-		kept := r.open(m.path("v/kept"))
-		must(kept.WriteString("text"))
-		r.ok(kept.Close())
-		kept = r.openWith(m.path("v/kept"), os.O_WRONLY|os.O_APPEND)
-		must(kept.WriteString(tooMuch))
-		r.want(kept.Close(), syscall.ENOSPC)
-		r.awaitReleases(m)
-		r.awaitSettlingTime("v/witness")
+			// What was deposited, empty or not, must settle all the same.
+			r.ok(m.write("v/empty", ""))
+			kept := r.open(m.path("v/kept"))
+			must(kept.WriteString("text"))
+			r.ok(kept.Close())
+			kept = r.openWith(m.path("v/kept"), os.O_WRONLY|os.O_APPEND)
+			must(kept.WriteString(tooMuch))
+			r.want(kept.Close(), syscall.ENOSPC)
+			r.awaitReleases(m)
+			r.awaitSettlingTime("v/witness")
 
-		failed := []string{"v/quota", "v/store", "v/shared"}
-		for _, name := range failed {
-			r.ok(m.write(name, "text"))
-		}
-		for _, name := range append(failed, "v/empty", "v/kept") {
-			r.awaitLock(name)
-		}
+			failed := []string{"v/quota", "v/store", "v/shared"}
+			for _, name := range failed {
+				r.ok(m.write(name, "text"))
+			}
+			for _, name := range append(failed, "v/empty", "v/kept") {
+				r.awaitLock(name)
+			}
+		})
 	}
 }
 
 func TestAVaultDoesNotLockTheRoomThatAFailedDepositReserved(t *testing.T) {
-	r := newRig(t)
-	r.makeVault("v")
-	m := r.mount()
-	file := r.open(m.path("v/f"))
-	r.ok(syscall.Fallocate(int(file.Fd()), 0, 0, page))
-	r.ok(file.Sync())
-	must(file.WriteString("text"))
-	r.want(r.withoutStore(m, file.Close), syscall.EIO)
-	r.awaitSettlingTime("v/witness")
-	r.ok(m.write("v/f", "text"))
+	underEachRules(t, func(t *testing.T, r *rig) {
+		r.makeVault("v")
+		m := r.mount()
+		file := r.open(m.path("v/f"))
+		r.ok(syscall.Fallocate(int(file.Fd()), 0, 0, page))
+		r.ok(file.Sync())
+		must(file.WriteString("text"))
+		r.want(r.withoutStore(m, file.Close), syscall.EIO)
+		r.awaitSettlingTime("v/witness")
+		r.ok(m.write("v/f", "text"))
+	})
 }
 
 func TestAVaultDoesNotLockADepositThatHadNoRoomOnItsMachine(t *testing.T) {
-	r := newRig(t)
-	m := vaultMount(r, 500*time.Millisecond)
-	r.smallScratch()
-	r.want(m.write("d/f", strings.Repeat("x", 2<<20)), syscall.ENOSPC)
-	r.awaitReleases(m)
-	r.awaitSettlingTime("d/witness")
-	r.ok(m.write("d/f", "text"))
+	underEachRules(t, func(t *testing.T, r *rig) {
+		m := vaultMount(r, 500*time.Millisecond)
+		r.smallScratch()
+		r.want(m.write("d/f", strings.Repeat("x", 2<<20)), syscall.ENOSPC)
+		r.awaitReleases(m)
+		r.awaitSettlingTime("d/witness")
+		r.ok(m.write("d/f", "text"))
+	})
 }
 
 func TestAVaultDoesNotLockADepositWhoseLastSaveFailed(t *testing.T) {
-	r := newRig(t)
-	r.makeVault("v")
-	r.ok(r.session.SetQuota(t.Context(), "v", 100, quotaBytes))
-	m := r.mount()
-	file := r.open(m.path("v/f"))
-	must(file.WriteString("the first half"))
-	r.ok(closeCopy(file))
-	must(file.WriteString(tooMuch))
-	r.want(file.Close(), syscall.ENOSPC)
-	r.awaitReleases(m)
-	r.awaitSettlingTime("v/witness")
-	if r.isLocked("v/f") {
-		t.Error("half a deposit is locked")
-	}
+	underEachRules(t, func(t *testing.T, r *rig) {
+		r.makeVault("v")
+		r.ok(r.session.SetQuota(t.Context(), "v", 100, quotaBytes))
+		m := r.mount()
+		file := r.open(m.path("v/f"))
+		must(file.WriteString("the first half"))
+		r.ok(closeCopy(file))
+		must(file.WriteString(tooMuch))
+		r.want(file.Close(), syscall.ENOSPC)
+		r.awaitReleases(m)
+		r.awaitSettlingTime("v/witness")
+		if r.isLocked("v/f") {
+			t.Error("half a deposit is locked")
+		}
+	})
 }
 
 // depositPart saves the beginning of a file in the vault v, and leaves it open.
@@ -158,99 +162,104 @@ func (r *rig) depositPart(m *Mount, name string) *os.File {
 }
 
 func TestAPartOfADepositIsKeptButNotLocked(t *testing.T) {
-	r := newRig(t)
-	r.makeVault("v")
-	r.ok(r.session.SetQuota(t.Context(), "v", 100, quotaBytes))
-	m, other := r.mountAs(gatewaytest.User, 0), r.mount()
+	underEachRules(t, func(t *testing.T, r *rig) {
+		r.makeVault("v")
+		r.ok(r.session.SetQuota(t.Context(), "v", 100, quotaBytes))
+		m, other := r.mountAs(gatewaytest.User, 0), r.mount()
 
-	file := r.depositPart(m, "v/store")
-	must(file.WriteString("rest"))
-	r.want(r.withoutStore(m, file.Close), syscall.EIO)
+		file := r.depositPart(m, "v/store")
+		must(file.WriteString("rest"))
+		r.want(r.withoutStore(m, file.Close), syscall.EIO)
 
-	file = r.depositPart(m, "v/write")
-	_, err := file.WriteAt([]byte("rest"), maxFileBytes)
-	r.want(err, syscall.EFBIG)
-	r.want(file.Close(), syscall.EFBIG)
+		file = r.depositPart(m, "v/write")
+		_, err := file.WriteAt([]byte("rest"), maxFileBytes)
+		r.want(err, syscall.EFBIG)
+		r.want(file.Close(), syscall.EFBIG)
 
-	// Its maker may not read this one, and so is shown no digest.
-	file = must(os.OpenFile(m.path("v/hidden"), os.O_WRONLY|os.O_CREATE, 0o200))
-	must(file.WriteString("part"))
-	r.ok(file.Sync())
-	must(file.WriteString(tooMuch))
-	r.want(file.Close(), syscall.ENOSPC)
+		// Its maker may not read this one, and so is shown no digest.
+		file = must(os.OpenFile(m.path("v/hidden"), os.O_WRONLY|os.O_CREATE, 0o200))
+		must(file.WriteString("part"))
+		r.ok(file.Sync())
+		must(file.WriteString(tooMuch))
+		r.want(file.Close(), syscall.ENOSPC)
 
-	r.awaitReleases(m)
-	r.awaitSettlingTime("v/witness")
-	for _, name := range []string{"v/store", "v/write", "v/hidden"} {
-		r.holds(other.path(name), "part")
-		r.ok(m.write(name, "the whole"))
-	}
-	for _, name := range []string{"v/store", "v/write", "v/hidden"} {
-		r.awaitLock(name)
-	}
+		r.awaitReleases(m)
+		r.awaitSettlingTime("v/witness")
+		for _, name := range []string{"v/store", "v/write", "v/hidden"} {
+			r.holds(other.path(name), "part")
+			r.ok(m.write(name, "the whole"))
+		}
+		for _, name := range []string{"v/store", "v/write", "v/hidden"} {
+			r.awaitLock(name)
+		}
+	})
 }
 
 func TestAWholeDepositIsLockedWhateverFailsAfterIt(t *testing.T) {
-	r := newRig(t)
-	r.makeVault("v")
-	r.ok(r.session.SetQuota(t.Context(), "v", 100, quotaBytes))
-	m, other := r.mount(), r.mount()
+	underEachRules(t, func(t *testing.T, r *rig) {
+		r.makeVault("v")
+		r.ok(r.session.SetQuota(t.Context(), "v", 100, quotaBytes))
+		m := r.mount()
 
-	r.ok(m.write("v/reopened", "text"))
-	file := r.openWith(m.path("v/reopened"), os.O_WRONLY|os.O_APPEND)
-	must(file.WriteString(tooMuch))
-	r.want(file.Close(), syscall.ENOSPC)
+		r.ok(m.write("v/reopened", "text"))
+		file := r.openWith(m.path("v/reopened"), os.O_WRONLY|os.O_APPEND)
+		must(file.WriteString(tooMuch))
+		r.want(file.Close(), syscall.ENOSPC)
 
-	file = r.depositPart(m, "v/replaced")
-	must(file.WriteString(tooMuch))
-	r.ok(other.write("v/replaced", "another's"))
-	if file.Close() == nil {
-		t.Error("too much was saved")
-	}
+		file = r.depositPart(m, "v/replaced")
+		must(file.WriteString(tooMuch))
+		r.replaceByAPI("v/replaced", "another's")
+		if file.Close() == nil {
+			t.Error("too much was saved")
+		}
 
-	r.awaitReleases(m)
-	r.awaitLock("v/reopened")
-	r.awaitLock("v/replaced")
+		r.awaitReleases(m)
+		r.awaitLock("v/reopened")
+		r.awaitLock("v/replaced")
+	})
 }
 
 // The files stay open, so the cell hears no more of them than it would from a mount that was killed.
 func TestADeadMountsDepositIsLockedUnlessItHadMoreToSave(t *testing.T) {
-	r := newRig(t)
-	r.makeVault("v")
-	m := r.mount()
-	whole, part := r.depositPart(m, "v/whole"), r.depositPart(m, "v/part")
-	must(whole.WriteString("rest"))
-	r.ok(whole.Sync())
-	must(part.WriteString("rest"))
-	m.fs.cell.closed.Store(true) // it opens nothing again
-	r.endSession(m)
-	r.awaitLock("v/whole")
-	r.awaitSettlingTime("v/witness")
-	if r.isLocked("v/part") {
-		t.Error("half a deposit is locked")
-	}
+	underEachRules(t, func(t *testing.T, r *rig) {
+		r.makeVault("v")
+		m := r.mount()
+		deferLastCloses(t)
+		whole, part := r.depositPart(m, "v/whole"), r.depositPart(m, "v/part")
+		must(whole.WriteString("rest"))
+		r.ok(closeCopy(whole))
+		r.ok(closeCopy(part))
+		must(part.WriteString("rest"))
+		r.kill(m)
+		r.awaitLock("v/whole")
+		r.awaitSettlingTime("v/witness")
+		if r.isLocked("v/part") {
+			t.Error("half a deposit is locked")
+		}
+	})
 }
 
 func TestAVaultDoesNotLockWhatFollowsAFailedClose(t *testing.T) {
-	r := newRig(t)
-	r.makeVault("v")
-	m := r.mount()
-	for name, goesOn := range map[string]bool{"v/given up": false, "v/finished": true} {
-		file := r.open(m.path(name))
-		must(file.WriteString("half"))
-		r.ok(os.Rename(r.storeDir, r.storeDir+".away"))
-		r.want(closeCopy(file), syscall.EIO)
-		r.ok(os.Rename(r.storeDir+".away", r.storeDir))
-		if goesOn {
-			must(file.WriteString("rest"))
+	underEachRules(t, func(t *testing.T, r *rig) {
+		r.makeVault("v")
+		m := r.mount()
+		for name, goesOn := range map[string]bool{"v/given up": false, "v/finished": true} {
+			file := r.open(m.path(name))
+			must(file.WriteString("half"))
+			r.ok(os.Rename(r.storeDir, r.storeDir+".away"))
+			r.want(closeCopy(file), syscall.EIO)
+			r.ok(os.Rename(r.storeDir+".away", r.storeDir))
+			if goesOn {
+				must(file.WriteString("rest"))
+			}
+			if err := file.Close(); (err == nil) != goesOn {
+				t.Errorf("the last close of %s gave %v", name, err)
+			}
 		}
-		if err := file.Close(); (err == nil) != goesOn {
-			t.Errorf("the last close of %s gave %v", name, err)
-		}
-	}
-	r.awaitReleases(m)
-	r.expectUnlocked("v/given up")
-	r.awaitLock("v/finished")
+		r.awaitReleases(m)
+		r.expectUnlocked("v/given up")
+		r.awaitLock("v/finished")
+	})
 }
 
 func TestAFailedCloseInAnOutageDropsNoOtherWritersChanges(t *testing.T) {

@@ -39,7 +39,7 @@ type handle struct {
 	owner uint32
 	// keepsUnsettled says that it only reads, but has a writer's handle in the cell.
 	keepsUnsettled bool
-	// progress says how much of a deposit has been saved. The work lock guards it.
+	// progress says how far it has got with a deposit. The work lock guards it.
 	progress progress
 	// place is the link that it was opened by.
 	place place
@@ -167,8 +167,12 @@ func (fs *filesystem) openExisting(in *fuse.CreateIn, name string, out *fuse.Cre
 func (fs *filesystem) create(in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	sent := time.Now()
 	h := &handle{access: accessOf(in.Flags), user: fs.as(in.Caller, in.NodeId), place: place{in.NodeId, name}}
+	flags := meta.AndOpen
+	if h.writes() { // no other handle can say that the file is whole
+		flags |= meta.Abandon
+	}
 	reply, session, err := fs.cell.attemptChange(&meta.Request{
-		Op: meta.OpCreate, Flags: meta.AndOpen, At: in.NodeId, Path: name,
+		Op: meta.OpCreate, Flags: flags, At: in.NodeId, Path: name,
 		Mode: in.Mode & permissionBits, Access: h.access, As: h.user,
 	})
 	if err != nil {
@@ -181,7 +185,6 @@ func (fs *filesystem) create(in *fuse.CreateIn, name string, out *fuse.CreateOut
 	h.session, h.id = session, reply.Handle
 	h.lost = fs.cell.watch(h.session, reply)
 	h.made = true
-	h.progress.finishedIn = h.id
 	h.noteOpener(in.Caller)
 	h.owner = reply.Attr.UID
 	inVault := reply.Vault.Inode != 0
@@ -192,6 +195,9 @@ func (fs *filesystem) create(in *fuse.CreateIn, name string, out *fuse.CreateOut
 	// A file in a vault could settle while it had no handle.
 	h.closesEarly = !inVault
 	h.attach()
+	if h.writes() && inVault {
+		h.noteMade()
+	}
 	out.Fh = fs.handOver(h)
 	return fuse.OK
 }
@@ -289,8 +295,8 @@ func (fs *filesystem) open(v *view, caller fuse.Caller, access meta.Access) (*ha
 		closeHandle(h.session, n.inode, h.id)
 		return nil, syscall.ESTALE
 	}
-	if h.writes() && len(n.viewsWith((*handle).writes)) > 0 {
-		fs.mayBeInVault(n) // in an outage it would count as a deposit, and one writer's failure would drop the other's changes
+	if h.writes() {
+		fs.isDeposit(n) // it is asked now, since in an outage any file would count as one
 	}
 	h.attach()
 	n.work.Lock()
@@ -300,8 +306,11 @@ func (fs *filesystem) open(v *view, caller fuse.Caller, access meta.Access) (*ha
 }
 
 func (fs *filesystem) openInCell(h *handle) error {
-	depositing := h.node.returnsToDeposit(h.opener) && !h.writes()
-	if fs.shared && !h.writes() && !depositing {
+	depositing := h.node.returnsToDeposit(h.opener)
+	if h.writes() {
+		return fs.openAlone(h)
+	}
+	if fs.shared && !depositing {
 		return fs.openByAnchor(h)
 	}
 	_, err := fs.cell.inSession(func(session *client.Session) (*meta.Reply, error) {
@@ -328,6 +337,7 @@ func (h *handle) attach() {
 	n := h.node
 	n.work.Lock()
 	defer n.work.Unlock()
+	h.progress.openedAt = n.deposit.now()
 	n.addHandle(h)
 }
 
@@ -434,7 +444,7 @@ func (fs *filesystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	}
 	var err error
 	if h.writes() {
-		err = fs.save(h, h)
+		err = fs.save(h, fs.closerOf(h, in.Caller))
 		fs.updateKernel(h.node)
 	}
 	// Any close of a file ends the process's fcntl locks on it.
@@ -532,6 +542,7 @@ func (fs *filesystem) detach(h *handle) (err error) {
 	h.view.restIfClosed()
 	h.keepFormer(nil)
 	successor := slices.IndexFunc(n.handles, (*handle).writes)
+	h.noteRelease()
 	fs.dropIfGivenUp(h)
 	if n.draft != nil && n.draft.handle == h {
 		h.closesEarly = false

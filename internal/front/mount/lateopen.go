@@ -19,7 +19,7 @@ func closeLateOpen(session *client.Session, op meta.Op, opened *meta.Reply) {
 	closeHandle(session, opened.Attr.Inode, opened.Handle)
 }
 
-// markUnwritten keeps a vault from locking the empty file of a create that failed, and reports whether its handle may be closed.
+// markUnwritten keeps a vault under rules 7 from locking the empty file of a create that failed, and reports whether its handle may be closed.
 func markUnwritten(session *client.Session, made *meta.Reply) bool {
 	send := senderOf(session)
 	reply, err := send(&meta.Request{Op: meta.OpStat, At: made.Attr.Inode, Handle: made.Handle})

@@ -51,7 +51,7 @@ func (r *rig) loseAnswer(session *client.Session, request meta.Request) {
 
 func TestAVaultLocksADepositThatIsRepeatedAfterAnUnansweredCreate(t *testing.T) {
 	t.Parallel()
-	r := newRig(t)
+	r := newRigUnder(t, meta.Rules7) // later rules make the file as a part
 	r.makeVault("v")
 	session := r.impatientSession()
 	r.loseAnswer(session, meta.Request{Op: meta.OpCreate, Flags: meta.AndOpen, Path: "v/f", Mode: 0o644, Access: meta.Write})

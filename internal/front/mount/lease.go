@@ -108,13 +108,27 @@ func (l *lease) acknowledgeLoss() {
 	l.session.Go(&meta.Request{Op: meta.OpRelease, Lease: l.id}, func(*meta.Reply, error) {})
 }
 
+// awaitInquiries returns nil once no change that got no answer can still take effect in a cell.
+func awaitInquiries(session *client.Session, cell int) error {
+	_, err := persist(func() (*meta.Reply, error) {
+		if session.IsInquiring(cell) {
+			return nil, meta.NoMajority
+		}
+		return nil, nil
+	})
+	return err
+}
+
 func (l *lease) send(op meta.Op) error {
+	if op == meta.OpRelease && !l.isLost() {
+		err := awaitInquiries(l.session, l.cell)
+		if err != nil {
+			return err
+		}
+	}
 	_, err := persist(func() (*meta.Reply, error) {
 		if l.isLost() {
 			return nil, errLockLost
-		}
-		if op == meta.OpRelease && l.session.IsInquiring(l.cell) {
-			return nil, meta.NoMajority // a change that got no answer could still take effect
 		}
 		return l.session.Do(context.Background(), &meta.Request{Op: op, Lease: l.id, TTL: meta.MaxTTLMillis})
 	})

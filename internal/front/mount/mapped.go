@@ -152,6 +152,10 @@ func (fs *filesystem) writePages(h *handle, data []byte, offset int64) {
 	switch {
 	case err == nil:
 		n.edits.addWriters(mappers...)
+		for _, mapper := range mappers {
+			mapper.noteShare()
+			mapper.progress.noteMappersFate() // a process that dies waits for its pages
+		}
 	case n.draft == nil, hadWritten, changed, errors.Is(err, contents.ErrConflict):
 		fail(mappers, fs.abandon(n, err))
 	default: // the draft is sound, and has only what others wrote

@@ -25,8 +25,6 @@ type node struct {
 	frozen atomic.Bool
 	// vaulted says whether it is in a vault, which no file enters or leaves. It is nil until that is known.
 	vaulted atomic.Pointer[bool]
-	// failed says that a change has failed or been dropped since the last save.
-	failed atomic.Bool
 	// depositor is the process that made the file in a vault, until it opens it again. Otherwise it is 0.
 	depositor atomic.Uint32
 
@@ -37,8 +35,7 @@ type node struct {
 	// scratch holds the draft if there is one, and otherwise the contents named by fetched.
 	scratch *contents.Copy
 	fetched client.Content
-	// savingEarly says that no writer has asked for the save which is under way.
-	savingEarly bool
+	deposit deposit
 	// edits is there exactly while there is a draft.
 	edits *edits
 
@@ -281,7 +278,6 @@ func (fs *filesystem) loseDraft(n *node) {
 	}
 	n.discard()
 	n.outdate()
-	n.failed.Store(true)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.stamp() // the contents that this machine shows have changed

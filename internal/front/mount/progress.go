@@ -2,43 +2,68 @@ package mount
 
 import (
 	"cmp"
-	"errors"
+	"math"
 	"slices"
 	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"ledgerline/client"
 	"ledgerline/internal/front/mount/contents"
 	"ledgerline/meta"
 )
 
-// This file keeps one thing true of a deposit: the cell has it marked as a part, which never settles, exactly while
-// it holds what a writer saved and that writer has not finished. A writer finishes by a save that follows no failure.
-// The mark is set before the writer is answered, and is tried until the cell has it. A close fails unless it is gone.
+// This file decides whether a deposit is whole: its writers on this machine have all closed it, and none has failed or been killed.
+// whole.go tells the cell. All here needs the work lock, unless it takes that.
 
-// progress is how far the writer of a file has got with saving it.
+// deposit is what a node knows of its writers.
+type deposit struct {
+	// moments counts their opens, changes and closes.
+	moments uint64
+	// writers have a share in it. One that broke off stays after its release, since it has spoilt the others' work.
+	writers []*handle
+	told    verdict
+}
+
+func (d *deposit) now() uint64 {
+	d.moments++
+	return d.moments
+}
+
+// progress is how far one writer has got. Its moments are its deposit's, and are 0 for what has not happened.
 type progress struct {
-	// saved has its last save that the cell confirmed, and any later ones, which make it inDoubt.
-	saved   []client.Content
-	inDoubt bool
-	// replacedBy are the latest contents that have proved to keep nothing of those.
-	replacedBy client.Content
-	// unfinished says that it has changed the file, or failed to, since it last finished.
+	openedAt, firstChangeAt uint64
+	// closedAt is its latest close after which the cell may have had the file as whole.
+	closedAt uint64
+	// sharedAt is when it last made or changed the file.
+	sharedAt uint64
+	// leftAt is when a close last left it unfinished for good, unless a change has followed.
+	leftAt uint64
+	// filled is a size up to which all bytes are its own.
+	filled int64
+	// unfinished says that it has a share, and that no close has finished that.
 	unfinished bool
-	// synced says that an fsync has succeeded, and no close has followed.
-	synced bool
-	// finishedIn is the cell's handle with which it made the file, or last finished.
-	finishedIn uint64
+	// killed says that a signal has ended its program, and no call has changed the file since.
+	killed bool
+	// thread made the latest change, and belongs to process.
+	thread, process uint32
+	// mapper is nil unless a process still had the file mapped at the latest close.
+	mapper *watchedProcess
 	// failedChange is why its latest change failed, unless that asked for what no file can hold.
 	// failedSync is why its latest fsync or close failed, unless a change has followed.
 	failedChange, failedSync error
-	// marked says that the cell has answered the mark since the last save was sent, and retrying that keepMarked's tries go on.
-	marked, retrying bool
+	// saved has the last contents with its changes that the cell confirmed, and any later ones that it may have taken.
+	saved []client.Content
+	// savedIn is the cell's handle with which it made the file, last saved it, or last said that it was whole.
+	savedIn uint64
 }
+
+func (p *progress) hasShare() bool { return p.sharedAt != 0 }
 
 // setback returns the failure at which the writer may have given up.
 func (p *progress) setback() error { return cmp.Or(p.failedChange, p.failedSync) }
 
-// setbackOfDraft returns that of any of its writers. It needs the work lock, as all in this file does unless it takes it.
+// setbackOfDraft returns that of any of its writers.
 func (n *node) setbackOfDraft() (err error) {
 	if n.edits != nil {
 		for _, h := range n.edits.writers {
@@ -48,252 +73,162 @@ func (n *node) setbackOfDraft() (err error) {
 	return err
 }
 
-// hasSaved reports whether a file holds what a writer saved.
+// noteShare is for a writer that has made or changed the file.
+func (h *handle) noteShare() {
+	d, p := &h.node.deposit, &h.progress
+	if vaulted := h.node.vaulted.Load(); vaulted != nil && !*vaulted {
+		return
+	}
+	if !slices.Contains(d.writers, h) {
+		d.writers = append(d.writers, h)
+	}
+	p.sharedAt, p.leftAt = d.now(), 0
+	p.unfinished = true
+}
+
+// noteMade is for the writer of a new file, which is a part from the start. It takes the work lock.
+func (h *handle) noteMade() {
+	h.node.work.Lock()
+	defer h.node.work.Unlock()
+	h.noteShare()
+	h.progress.saved, h.progress.savedIn = []client.Content{{}}, h.id
+}
+
+// noteChange follows a change of the contents, even one that failed.
+func (h *handle) noteChange(err error) {
+	p := &h.progress
+	if err == syscall.EOPNOTSUPP || err == syscall.EINVAL {
+		return // the writer only learns what cannot be asked for
+	}
+	if err != syscall.EFBIG {
+		p.failedChange, p.failedSync = err, nil
+	}
+	if err != nil {
+		p.unfinished = p.hasShare() // one who has only ever failed has spoilt nothing
+		return
+	}
+	h.noteShare()
+	p.firstChangeAt = cmp.Or(p.firstChangeAt, p.sharedAt)
+	if thread := h.thread.Load(); p.hasShare() && thread != p.thread {
+		p.thread, p.process = thread, h.usingProcess()
+	}
+}
+
+// noteFailedChange is noteChange for a failure outside the draft, which it returns. It takes the work lock.
+func (h *handle) noteFailedChange(err error) error {
+	h.node.work.Lock()
+	defer h.node.work.Unlock()
+	h.noteChange(err)
+	return err
+}
+
+func (p *progress) noteWritten(written contents.Extent) {
+	if written.Start <= p.filled {
+		p.filled = max(p.filled, written.End)
+	}
+}
+
+func (p *progress) noteEmptied() { p.filled = math.MaxInt64 }
+
+// closer is the caller of a close.
+type closer struct {
+	process uint32
+	// isDying says that a signal is ending it.
+	isDying bool
+	// mapper is a process that can still write the file through a mapping, or 0.
+	mapper uint32
+}
+
+// closerOf looks at the caller only in a vault. The work lock must be free, since a munmap may be waiting for that, and hides its mappings meanwhile.
+func (fs *filesystem) closerOf(h *handle, caller fuse.Caller) *closer {
+	if !fs.isDeposit(h.node) {
+		return new(closer)
+	}
+	c := &closer{process: processOf(caller), isDying: isDyingBySignal(caller.Pid)}
+	for _, process := range []uint32{c.process, h.process} {
+		if c.mapper == 0 && h.reads() && slices.ContainsFunc(fs.mappingsIn(process, h.node), isSharedForWriting) {
+			c.mapper = process
+		}
+	}
+	return c
+}
+
+// noteCloser comes before the save of a close. A process that has only inherited the descriptor ends nothing by its death.
+func (h *handle) noteCloser(c *closer) {
+	p := &h.progress
+	p.mapper.forget()
+	p.mapper = watchProcess(c.mapper)
+	isWriter := p.firstChangeAt == 0 || slices.Contains([]uint32{p.process, h.process, h.writingOpener}, c.process)
+	p.killed = p.killed || c.isDying && isWriter && p.hasShare()
+	p.unfinished = p.hasShare() && (p.killed || c.mapper != 0 || c.isDying && p.unfinished)
+}
+
+// noteMappersFate is for a handle whose mapping may have outlived its last close.
+func (p *progress) noteMappersFate() {
+	p.killed = p.killed || p.hasShare() && p.mapper.wasKilled()
+}
+
+// noteRelease finishes what mappings have written since the last close, for which no call comes.
+func (h *handle) noteRelease() {
+	p := &h.progress
+	p.noteMappersFate()
+	p.mapper.forget()
+	p.mapper = nil
+	if h.mayMap && h.mayBeClosed.Load() {
+		p.unfinished = false
+	}
+	if p.hasShare() && !h.hasClosedWell() {
+		p.leftAt = cmp.Or(p.leftAt, h.node.deposit.now())
+	}
+}
+
+// hasClosedWell reports whether a writer has closed the file after its last change, and nothing has gone wrong.
+func (h *handle) hasClosedWell() bool {
+	p := &h.progress
+	return p.hasShare() && !p.unfinished && !p.killed && p.setback() == nil && h.failure == nil
+}
+
+// hasMadeStandIn reports whether a writer has only made the file, with no mode, as GNU tar does in place of a symlink.
+func (h *handle) hasMadeStandIn() bool {
+	return h.made && h.progress.firstChangeAt == 0 && h.node.stored().Mode == 0
+}
+
+// isWhole reports whether a writer has finished the deposit. The writer may be nil.
+func (h *handle) isWhole() bool {
+	if h == nil || !h.hasClosedWell() || h.hasMadeStandIn() {
+		return false
+	}
+	return !slices.ContainsFunc(h.node.deposit.writers, func(other *handle) bool { return !other.hasClosedWell() && !h.takesOverFrom(other) })
+}
+
+// takesOverFrom reports whether a writer has repeated another's deposit: it came after that one had left, or has since written every byte.
+func (h *handle) takesOverFrom(other *handle) bool {
+	own, theirs := &h.progress, &other.progress
+	size := int64(h.node.stored().Size)
+	if h.node.draft != nil {
+		size = h.node.draft.size
+	}
+	return theirs.leftAt != 0 && theirs.leftAt < own.openedAt || theirs.sharedAt < own.firstChangeAt && own.filled >= size
+}
+
+// dismissUnfinished follows the end of a deposit. Those whose work was repeated have no share in it until their next change.
+func (d *deposit) dismissUnfinished() {
+	for _, h := range d.writers {
+		if !h.hasClosedWell() {
+			h.progress.sharedAt, h.progress.unfinished = 0, false
+		}
+	}
+	d.writers = slices.DeleteFunc(d.writers, func(h *handle) bool { return !h.progress.hasShare() || h.released.Load() })
+}
+
+// hasSaved reports whether a file holds what was saved with a writer's changes.
 func (p *progress) hasSaved(attr meta.Attr) bool {
 	return slices.ContainsFunc(p.saved, func(c client.Content) bool {
 		return c.Size == attr.Size && (c.Digest == attr.Digest || isHidden(&attr))
 	})
 }
 
-// hasGoneOn reports whether a writer has saved something, and has not finished.
-func (p *progress) hasGoneOn() bool { return p.unfinished && len(p.saved) > 0 }
-
-// hasLeftPart reports whether the file holds what a writer saved before it went on.
-func (h *handle) hasLeftPart() bool {
-	return h.session != nil && h.progress.unfinished && h.progress.hasSaved(h.node.stored())
-}
-
-// hasLeftBlank reports whether a writer has finished a blank file. One that was only made, with no mode, is tar's stand-in for a symlink.
-func (h *handle) hasLeftBlank() bool {
-	attr := h.node.stored()
-	isOwn := h.progress.hasSaved(attr) || h.made && attr.Size == 0 && attr.Mode != 0
-	return h.session != nil && isOwn && isBlank(attr) && attr.Nlink > 0 && !h.progress.unfinished && !h.node.failed.Load()
-}
-
-// mayHaveLapsed reports whether a session may have ended with the handle since its writer last finished.
-func (h *handle) mayHaveLapsed() bool { return h.id != h.progress.finishedIn || h.mayBeLost() }
-
-// noteChange follows a change of the contents, even one that failed.
-func (fs *filesystem) noteChange(h *handle, err error) {
-	if err == syscall.EOPNOTSUPP || err == syscall.EINVAL {
-		return // the writer only learns what cannot be asked for
-	}
-	h.progress.unfinished = true
-	if err == nil || len(h.progress.saved) > 0 { // one who has only ever failed has no share in the deposit
-		h.joinOtherWriters()
-	}
-	if err != syscall.EFBIG {
-		h.progress.failedChange, h.progress.failedSync = err, nil
-	}
-	fs.keepMarked(h)
-}
-
-// joinOtherWriters counts as a writer's own save what another has synced, and has yet to close.
-func (h *handle) joinOtherWriters() {
-	attr := h.node.stored()
-	hasSynced := func(other *handle) bool { return other.progress.synced && other.progress.hasSaved(attr) }
-	if !h.progress.hasSaved(attr) && slices.ContainsFunc(h.node.handles, hasSynced) {
-		h.progress.noteSent(contentOf(&attr), !h.progress.inDoubt)
-	}
-}
-
-// joinLaterSaves counts as an unfinished writer's own save what others have made of that, by changing it in place or adding to it.
-func (fs *filesystem) joinLaterSaves(h *handle) {
-	attr, p := h.node.stored(), &h.progress
-	if !p.hasGoneOn() || p.hasSaved(attr) || p.replacedBy == contentOf(&attr) || isHidden(&attr) || !fs.isDeposit(h.node) {
-		return
-	}
-	history, err := contents.HistoryOf(fs.store, &attr)
-	own := p.saved[0]
-	if history.ReachesBackTo(&meta.Attr{Size: own.Size, Digest: own.Digest, Locator: own.Locator}) {
-		p.noteSent(contentOf(&attr), !p.inDoubt)
-	} else if err == nil { // or else the next call looks again
-		p.replacedBy = contentOf(&attr)
-	}
-}
-
-// noteFailedChange is noteChange for a failure outside the draft, which it returns.
-func (fs *filesystem) noteFailedChange(h *handle, err error) error {
-	h.node.work.Lock()
-	defer h.node.work.Unlock()
-	fs.noteChange(h, err)
-	return err
-}
-
-// isSavingPart reports whether the draft's save must leave the file marked.
-func (fs *filesystem) isSavingPart(n *node) bool {
-	return (n.savingEarly || n.setbackOfDraft() != nil) && fs.mayBeInVault(n)
-}
-
-// noteSent follows a save that the cell has confirmed, or may have taken.
-func (p *progress) noteSent(content client.Content, confirmed bool) {
-	if confirmed {
-		p.saved = p.saved[:0]
-	}
-	p.saved = append(p.saved, content)
-	p.inDoubt, p.marked = !confirmed, false
-}
-
-// noteSaved follows the end of a draft that some writers had written to.
-func (fs *filesystem) noteSaved(writers []*handle, isPart bool) {
-	for _, h := range writers {
-		h.progress.unfinished, h.progress.finishedIn = isPart, h.id
-		fs.keepMarked(h) // before rules 7 the save could not do that itself
-	}
-}
-
-// noteSync follows an fsync that was tried, or a close that failed and may not have been the last.
-func (fs *filesystem) noteSync(h *handle, err error) {
-	h.progress.failedSync = err
-	h.progress.synced = h.progress.synced || err == nil
-	if err != nil && !h.progress.marked && len(h.progress.saved) > 0 { // the cell may have taken it for whole
-		fs.retryMark(h)
-	}
-}
-
-// keepMarked comes before the writer is answered, since the mount may be dead or cut off by the time of the next save.
-func (fs *filesystem) keepMarked(h *handle) {
-	if isUnanswered(fs.markPart(h)) {
-		fs.retryMark(h)
-	}
-}
-
-// retryMark goes on until the cell answers, or the release takes over.
-func (fs *filesystem) retryMark(h *handle) {
-	if h.progress.retrying {
-		return
-	}
-	h.progress.retrying = true
-	fs.keepTrying(func() bool {
-		if isUnanswered(fs.refresh(h.node)) { // an outage is waited out without the lock
-			return h.released.Load()
-		}
-		h.node.work.Lock()
-		defer h.node.work.Unlock()
-		h.progress.retrying = slices.Contains(h.node.handles, h) && isUnanswered(fs.markPart(h))
-		return !h.progress.retrying
-	})
-}
-
-// markPart sets the mark if it is due. Rules 5 refuse the request.
-func (fs *filesystem) markPart(h *handle) error {
-	n, p := h.node, &h.progress
-	isDue := func() bool {
-		fs.joinLaterSaves(h)
-		return h.hasLeftPart()
-	}
-	hasLeftPart := isDue()
-	mayHaveLeftPart := p.unfinished && p.inDoubt && (p.setback() != nil || slices.Contains(n.handles, h))
-	if p.marked || !hasLeftPart && !mayHaveLeftPart || !fs.isDeposit(n) {
-		return nil
-	}
-	if p.inDoubt {
-		err := fs.refresh(n)
-		if err != nil {
-			return err
-		}
-	}
-	err := fs.sendWhile(n, isDue, func(attr meta.Attr) error {
-		_, err := fs.through(h, meta.Request{Op: meta.OpSetAttr, Flags: meta.Abandon, IfVersion: attr.Version, As: h.user})
-		return err
-	})
-	p.marked = !isUnanswered(err)
-	return err
-}
-
-// sendWhile repeats a request that names the file's version for as long as it is due. So what another writer has saved is left alone.
-func (fs *filesystem) sendWhile(n *node, isDue func() bool, send func(meta.Attr) error) (err error) {
-	for range maxCommits {
-		attr := n.stored() // first, so that the version is no later than what isDue sees
-		if !isDue() {
-			return nil
-		}
-		err = send(attr)
-		if !errors.Is(err, meta.VersionMismatch) {
-			return err
-		}
-		failure := fs.refresh(n)
-		if failure != nil {
-			return failure
-		}
-	}
-	return err
-}
-
-// unmark takes the mark away, by giving the file the size that it has. Its mode and mtime stay, if the mount may set those.
-func (fs *filesystem) unmark(h *handle, isDue func() bool) error {
-	n := h.node
-	h.progress.marked = false
-	err := fs.sendWhile(n, isDue, func(attr meta.Attr) (err error) {
-		request := meta.Request{
-			Op: meta.OpSetAttr, Set: meta.SetSize | meta.SetMode | meta.SetMtime, IfVersion: attr.Version, As: h.user,
-			Size: attr.Size, Mode: attr.Mode, Mtime: attr.Mtime,
-		}
-		if fs.shared && h.user.UID != attr.UID {
-			request.As = fs.vetted()
-		}
-		n.whileClosing(func() {
-			var reply *meta.Reply
-			reply, err = fs.through(h, request)
-			if errors.Is(err, meta.NotPermitted) {
-				request.Set = meta.SetSize
-				reply, err = fs.through(h, request)
-			}
-			if err == nil && isHidden(&reply.Attr) {
-				reply.Attr.Digest, reply.Attr.Locator = attr.Digest, attr.Locator
-			}
-			if err == nil {
-				n.observe(&reply.Attr)
-			}
-		})
-		return err
-	})
-	if err == nil {
-		fs.noteSaved([]*handle{h}, false)
-	}
-	return err
-}
-
-// keepBlankWhole takes away the mark that the end of a session may have set.
-func (fs *filesystem) keepBlankWhole(h *handle) error {
-	if !h.hasLeftBlank() || !h.mayHaveLapsed() || !fs.isDeposit(h.node) {
-		return nil
-	}
-	err := fs.unmark(h, h.hasLeftBlank)
-	if errors.Is(err, meta.Retained) {
-		return nil // it is locked already
-	}
-	return err
-}
-
-// finishDeposit comes before the save of a close or an fsync. After a setback a close fails, since its writer may have given up.
-// If all was saved as a part, the call has nothing to save, and only the mark is left to go.
-func (fs *filesystem) finishDeposit(h *handle, isClosing bool) error {
-	n := h.node
-	if isClosing {
-		h.progress.synced = false
-	} else {
-		h.progress.failedSync = nil
-	}
-	setback := cmp.Or(h.progress.setback(), n.setbackOfDraft())
-	switch {
-	case h.failure != nil:
-		return nil
-	case setback != nil && isClosing && fs.isDeposit(n):
-		return setback
-	case setback != nil || n.draft != nil:
-		return nil
-	case h.hasLeftPart() && fs.isDeposit(n):
-		n.failed.Store(false)
-		return fs.unmark(h, h.hasLeftPart)
-	case h.progress.hasGoneOn():
-		h.progress.unfinished = false // the mark is for whoever has saved the file since
-		return nil
-	}
-	return fs.keepBlankWhole(h)
-}
-
-// breakOffDeposit follows a write that failed. No later change makes up for that, since the file may have a gap.
+// breakOffDeposit follows a write that failed. No later change makes up for that, since the file may have a gap. It takes the work lock.
 func (fs *filesystem) breakOffDeposit(h *handle, why error) {
 	n := h.node
 	n.work.Lock()

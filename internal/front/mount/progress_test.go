@@ -23,114 +23,97 @@ func (r *rig) expectUnlocked(names ...string) {
 }
 
 func TestARepeatedDepositWhoseWriteFailsStaysUnlocked(t *testing.T) {
-	r := newRig(t)
-	r.makeVault("v")
-	m := r.mount()
-	r.smallScratch()
-	text := strings.Repeat("x", 2<<20)
-	file := r.depositPart(m, "v/f")
-	_, err := file.WriteString(text)
-	r.want(err, syscall.ENOSPC)
-	r.want(file.Close(), syscall.ENOSPC)
-	r.awaitReleases(m)
-	r.want(m.write("v/f", text), syscall.ENOSPC)
-	r.awaitReleases(m)
-	r.expectUnlocked("v/f")
-	r.holds(m.path("v/f"), "part")
+	underEachRules(t, func(t *testing.T, r *rig) {
+		r.makeVault("v")
+		m := r.mount()
+		r.smallScratch()
+		text := strings.Repeat("x", 2<<20)
+		file := r.depositPart(m, "v/f")
+		_, err := file.WriteString(text)
+		r.want(err, syscall.ENOSPC)
+		r.want(file.Close(), syscall.ENOSPC)
+		r.awaitReleases(m)
+		r.want(m.write("v/f", text), syscall.ENOSPC)
+		r.awaitReleases(m)
+		r.expectUnlocked("v/f")
+		r.holds(m.path("v/f"), "part")
+	})
 }
 
 func TestADepositThatIsGivenUpAfterAFailureStaysUnlocked(t *testing.T) {
-	r := newRig(t)
-	r.makeVault("v")
-	m := r.mount()
-	r.smallScratch()
-	allocate := func(file *os.File) { r.want(syscall.Fallocate(int(file.Fd()), 0, 0, 4<<20), syscall.ENOSPC) }
-	failures := map[string]func(*os.File){
-		"v/allocated": allocate,
-		"v/allocated and synced": func(file *os.File) {
-			allocate(file)
-			r.ok(file.Sync())
-		},
-		"v/synced": func(file *os.File) {
-			r.ok(os.Rename(r.storeDir, r.storeDir+".away"))
-			r.want(file.Sync(), syscall.EIO)
-			r.ok(os.Rename(r.storeDir+".away", r.storeDir))
-		},
-	}
-	var givenUp []string
-	for name, fail := range failures {
-		file := r.open(m.path(name))
-		must(file.WriteString("head"))
-		fail(file)
-		if file.Close() == nil {
-			t.Errorf("the close of %s succeeded", name)
+	underEachRules(t, func(t *testing.T, r *rig) {
+		r.makeVault("v")
+		m := r.mount()
+		r.smallScratch()
+		allocate := func(file *os.File) { r.want(syscall.Fallocate(int(file.Fd()), 0, 0, 4<<20), syscall.ENOSPC) }
+		failures := map[string]func(*os.File){
+			"v/allocated": allocate,
+			"v/allocated and synced": func(file *os.File) {
+				allocate(file)
+				r.ok(file.Sync())
+			},
+			"v/synced": func(file *os.File) {
+				r.ok(os.Rename(r.storeDir, r.storeDir+".away"))
+				r.want(file.Sync(), syscall.EIO)
+				r.ok(os.Rename(r.storeDir+".away", r.storeDir))
+			},
 		}
-		givenUp = append(givenUp, name)
+		var givenUp []string
+		for name, fail := range failures {
+			file := r.open(m.path(name))
+			must(file.WriteString("head"))
+			fail(file)
+			if file.Close() == nil {
+				t.Errorf("the close of %s succeeded", name)
+			}
+			givenUp = append(givenUp, name)
 
-		file = r.open(m.path(name + " and finished"))
-		must(file.WriteString("head"))
-		fail(file)
-		must(file.WriteString(" and body"))
-		r.ok(file.Close())
-		r.awaitReleases(m)
-	}
-	r.expectUnlocked(givenUp...)
-	for _, name := range givenUp {
-		r.awaitLock(name + " and finished")
-		r.holds(m.path(name+" and finished"), "head and body")
-	}
+			file = r.open(m.path(name + " and finished"))
+			must(file.WriteString("head"))
+			fail(file)
+			must(file.WriteString(" and body"))
+			r.ok(file.Close())
+			r.awaitReleases(m)
+		}
+		r.expectUnlocked(givenUp...)
+		for _, name := range givenUp {
+			r.awaitLock(name + " and finished")
+			r.holds(m.path(name+" and finished"), "head and body")
+		}
+	})
 }
 
 func TestADepositWhoseAllocationWasNotSavedStaysUnlocked(t *testing.T) {
-	r := newRig(t)
-	r.makeVault("v")
-	r.ok(r.session.SetQuota(t.Context(), "v", 100, quotaBytes))
-	m := r.mountSynchronous()
-	file := r.depositPart(m, "v/f")
-	r.want(syscall.Fallocate(int(file.Fd()), 0, 0, 2*quotaBytes), syscall.ENOSPC)
-	r.want(file.Close(), syscall.ENOSPC)
-	r.awaitReleases(m)
-	r.expectUnlocked("v/f")
+	underEachRules(t, func(t *testing.T, r *rig) {
+		r.makeVault("v")
+		r.ok(r.session.SetQuota(t.Context(), "v", 100, quotaBytes))
+		m := r.mountSynchronous()
+		file := r.depositPart(m, "v/f")
+		r.want(syscall.Fallocate(int(file.Fd()), 0, 0, 2*quotaBytes), syscall.ENOSPC)
+		r.want(file.Close(), syscall.ENOSPC)
+		r.awaitReleases(m)
+		r.expectUnlocked("v/f")
+	})
 }
 
 func TestABlankDepositThatOutlivesASessionSettles(t *testing.T) {
-	r := newRig(t)
-	r.makeVault("v")
-	m := r.mount()
-	empty, holes := r.open(m.path("v/empty")), r.open(m.path("v/holes"))
-	standIn := must(os.OpenFile(m.path("v/stand-in"), os.O_WRONLY|os.O_CREATE, 0))
-	r.ok(holes.Truncate(page))
-	r.ok(holes.Sync())
-	r.endSession(m)
-	r.awaitSettlingTime("v/purged")
-	for _, file := range []*os.File{empty, holes, standIn} {
-		r.ok(file.Close())
-	}
-	r.awaitReleases(m)
-	r.awaitLock("v/empty")
-	r.awaitLock("v/holes")
-	r.expectUnlocked("v/stand-in")
-}
-
-func TestAPartIsMarkedOnceAnOutageHasEnded(t *testing.T) {
-	r := newRig(t)
-	r.makeVault("v")
-	m := r.mountWith(r.dialImpatiently(), 0)
-	file := r.depositPart(m, "v/f")
-	endOutage := r.decideFor(meta.OpSetAttr, gatewaytest.NoMajority)
-	_, err := file.WriteString("rest")
-	endOutage()
-	r.ok(err)
-	h := m.fs.handles.all()[0]
-	gatewaytest.Eventually(t, "the cell is told", func() bool {
-		h.node.work.Lock()
-		defer h.node.work.Unlock()
-		return h.progress.marked
+	underEachRules(t, func(t *testing.T, r *rig) {
+		r.makeVault("v")
+		m := r.mount()
+		empty, holes := r.open(m.path("v/empty")), r.open(m.path("v/holes"))
+		standIn := must(os.OpenFile(m.path("v/stand-in"), os.O_WRONLY|os.O_CREATE, 0))
+		r.ok(holes.Truncate(page))
+		r.ok(holes.Sync())
+		r.endSession(m)
+		r.awaitSettlingTime("v/purged")
+		for _, file := range []*os.File{empty, holes, standIn} {
+			r.ok(file.Close())
+		}
+		r.awaitReleases(m)
+		r.awaitLock("v/empty")
+		r.awaitLock("v/holes")
+		r.expectUnlocked("v/stand-in")
 	})
-	m.fs.cell.closed.Store(true) // as when the mount dies
-	r.endSession(m)
-	r.awaitSettlingTime("v/purged")
-	r.expectUnlocked("v/f")
 }
 
 func (r *rig) dialImpatiently() *client.Client {
@@ -140,23 +123,24 @@ func (r *rig) dialImpatiently() *client.Client {
 }
 
 func TestADepositOfTwoWritersStaysUnlockedIfOneBreaksOff(t *testing.T) {
-	r := newRig(t)
-	r.makeVault("v")
-	m := r.mount()
-	r.smallScratch()
-	first, second := r.depositPart(m, "v/f"), r.open(m.path("v/f"))
-	must(second.WriteAt([]byte("more"), 4))
-	r.ok(second.Sync())
-	_, err := first.WriteAt(make([]byte, 2<<20), 8)
-	r.want(err, syscall.ENOSPC)
-	r.want(first.Close(), syscall.ENOSPC)
-	r.ok(second.Close())
-	r.awaitReleases(m)
-	r.expectUnlocked("v/f")
+	underEachRules(t, func(t *testing.T, r *rig) {
+		r.makeVault("v")
+		m := r.mount()
+		r.smallScratch()
+		first, second := r.depositPart(m, "v/f"), r.open(m.path("v/f"))
+		must(second.WriteAt([]byte("more"), 4))
+		r.ok(second.Sync())
+		_, err := first.WriteAt(make([]byte, 2<<20), 8)
+		r.want(err, syscall.ENOSPC)
+		r.want(first.Close(), syscall.ENOSPC)
+		r.ok(second.Close())
+		r.awaitReleases(m)
+		r.expectUnlocked("v/f")
+	})
 }
 
-func TestADepositOfTwoMountsStaysUnlockedIfOneBreaksOff(t *testing.T) {
-	r := newRig(t)
+func TestUnderRules7ADepositOfTwoMountsStaysUnlockedIfOneBreaksOff(t *testing.T) {
+	r := newRigUnder(t, meta.Rules7)
 	r.makeVault("v")
 	here, there := r.mount(), r.mount()
 	names := []string{"v/idle", "v/writing"}
@@ -178,8 +162,8 @@ func TestADepositOfTwoMountsStaysUnlockedIfOneBreaksOff(t *testing.T) {
 	r.expectUnlocked(names...)
 }
 
-func TestADepositOfTwoMountsSettlesIfBothFinish(t *testing.T) {
-	r := newRig(t)
+func TestUnderRules7ADepositOfTwoMountsSettlesIfBothFinish(t *testing.T) {
+	r := newRigUnder(t, meta.Rules7)
 	r.makeVault("v")
 	there := r.mount()
 	for name, here := range map[string]*Mount{"v/usual": r.mount(), "v/sync": r.mountSynchronous()} {

@@ -44,46 +44,49 @@ func TestWhatAQuotaRefusesTakesNoRoomInTheStore(t *testing.T) {
 }
 
 func TestADepositThatIsClosedAfterARefusedChangeSettles(t *testing.T) {
-	r := newRig(t)
-	r.makeVault("v")
-	m := r.mount()
-	for name, change := range map[string]func(*os.File) error{
-		"v/truncated": func(file *os.File) error { return file.Truncate(2 * maxFileBytes) },
-		"v/allocated": func(file *os.File) error { return syscall.Fallocate(int(file.Fd()), 0, 0, 2*maxFileBytes) },
-	} {
-		file := r.depositPart(m, name)
-		r.want(change(file), syscall.EFBIG)
-		r.ok(file.Close())
-		r.awaitLock(name)
-		r.holds(m.path(name), "part")
-	}
+	underEachRules(t, func(t *testing.T, r *rig) {
+		r.makeVault("v")
+		m := r.mount()
+		for name, change := range map[string]func(*os.File) error{
+			"v/truncated": func(file *os.File) error { return file.Truncate(2 * maxFileBytes) },
+			"v/allocated": func(file *os.File) error { return syscall.Fallocate(int(file.Fd()), 0, 0, 2*maxFileBytes) },
+		} {
+			file := r.depositPart(m, name)
+			r.want(change(file), syscall.EFBIG)
+			r.ok(file.Close())
+			r.awaitLock(name)
+			r.holds(m.path(name), "part")
+		}
+	})
 }
 
 func TestAnEmptyDepositSettlesThoughALaterWriterFails(t *testing.T) {
-	r := newRig(t)
-	m := vaultMount(r, 2*time.Second)
-	r.ok(m.write("d/f", ""))
-	r.awaitReleases(m)
-	if useFile(m.path("d/f"), os.O_WRONLY, writingAt("text", maxFileBytes)) == nil { // it may have settled already
-		t.Fatal("the write succeeded")
-	}
-	r.awaitLock("d/f")
+	underEachRules(t, func(t *testing.T, r *rig) {
+		m := vaultMount(r, 2*time.Second)
+		r.ok(m.write("d/f", ""))
+		r.awaitReleases(m)
+		if useFile(m.path("d/f"), os.O_WRONLY, writingAt("text", maxFileBytes)) == nil { // it may have settled already
+			t.Fatal("the write succeeded")
+		}
+		r.awaitLock("d/f")
+	})
 }
 
 func TestADepositThatFindsNoRoomForItsRestStaysUnlocked(t *testing.T) {
-	r := newRig(t)
-	r.makeVault("v")
-	m := r.mount()
-	r.smallScratch()
-	file := r.depositPart(m, "v/f")
-	r.want(syscall.Fallocate(int(file.Fd()), 0, 0, 4<<20), syscall.ENOSPC)
-	r.ok(file.Sync())
-	r.want(file.Close(), syscall.ENOSPC)
-	r.awaitReleases(m)
-	r.awaitSettlingTime("v/witness")
-	if r.isLocked("v/f") {
-		t.Error("half a deposit is locked")
-	}
+	underEachRules(t, func(t *testing.T, r *rig) {
+		r.makeVault("v")
+		m := r.mount()
+		r.smallScratch()
+		file := r.depositPart(m, "v/f")
+		r.want(syscall.Fallocate(int(file.Fd()), 0, 0, 4<<20), syscall.ENOSPC)
+		r.ok(file.Sync())
+		r.want(file.Close(), syscall.ENOSPC)
+		r.awaitReleases(m)
+		r.awaitSettlingTime("v/witness")
+		if r.isLocked("v/f") {
+			t.Error("half a deposit is locked")
+		}
+	})
 }
 
 func TestALargeFileNeedsNoScratchIfItsQuotaHasRoomByItsClose(t *testing.T) {

@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -117,5 +118,11 @@ func (r *rig) shell(m *Mount, uid uint32, script, want string) {
 	printed, err := cmd.CombinedOutput()
 	if got := strings.TrimSpace(string(printed)); !strings.HasSuffix(got, want) || want == "" && (got != "" || err != nil) {
 		r.Fatalf("as %d: %s\nprinted %q (%v), want %q", uid, script, got, err, want)
+	}
+}
+
+func underEachRules(t *testing.T, test func(*testing.T, *rig)) {
+	for rules := meta.OldestRules; rules <= meta.NewestRules; rules++ {
+		t.Run(fmt.Sprint("rules ", rules), func(t *testing.T) { test(t, newRigUnder(t, rules)) })
 	}
 }

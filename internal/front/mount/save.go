@@ -16,8 +16,8 @@ import (
 // maxCommits is how often a draft is stored for a file that others keep changing.
 const maxCommits = 64
 
-// save stores the draft of a handle's file. Closing is that handle if the kernel is closing it, and otherwise nil.
-func (fs *filesystem) save(h, closing *handle) error {
+// save stores the draft of a handle's file. The closer is nil unless the kernel is closing that handle.
+func (fs *filesystem) save(h *handle, by *closer) error {
 	n := h.node
 	fs.lockBetweenWrites(n)
 	defer n.work.Unlock()
@@ -25,14 +25,15 @@ func (fs *filesystem) save(h, closing *handle) error {
 	if n.draft == nil && h.failure == nil && h.writes() && fs.wasDestroyed(h) {
 		return syscall.ESTALE
 	}
-	err := asFailedSave(n, fs.finishDeposit(h, closing != nil))
-	if err == nil {
-		err = fs.commitFor(h, closing)
+	switch {
+	case by == nil:
+		err := fs.commitFor(h, nil)
+		h.progress.failedSync = err
+		return err
+	case fs.isDeposit(n):
+		return fs.saveDepositAtClose(h, by)
 	}
-	if closing == nil || err != nil {
-		fs.noteSync(h, err)
-	}
-	return err
+	return fs.commitFor(h, h)
 }
 
 // mayBeLost reports whether the cell's handle may have ended with its session.
@@ -133,15 +134,11 @@ func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 		}
 	}
 	var reply *meta.Reply
-	isPart := fs.isSavingPart(n)
+	flag := fs.flagOfSave(n, closing)
 	sent := time.Now()
-	n.whileSaving(func() { reply, err = fs.point(n, &attr, content, closing, isPart) })
+	n.whileSaving(func() { reply, err = fs.point(n, &attr, content, closing, flag) })
 	fs.store.Withdraw(context.Background(), content, err)
-	if err == nil || errors.Is(err, meta.OutcomeUnknown) {
-		for _, h := range n.edits.writers {
-			h.progress.noteSent(content, err == nil)
-		}
-	}
+	n.noteSave(content, flag, err)
 	misdated := err == nil && !n.clock.check(sent, reply.Attr.Ctime)
 	if err == nil && !d.blank {
 		err = fs.store.Confirm(context.Background(), &reply.Attr)
@@ -154,8 +151,6 @@ func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 	}
 	n.scratch.Saved(content)
 	n.fetched = content
-	n.failed.Store(false)
-	defer fs.noteSaved(n.edits.writers, isPart)
 	d = n.draftToSave()
 	n.endSavedDraft(&reply.Attr)
 	if denied := d.timesMissingFrom(&reply.Attr); denied != 0 && fs.shared {
@@ -169,20 +164,21 @@ func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 }
 
 // point has the cell point a file, which has some attributes, at the stored contents of its draft.
-func (fs *filesystem) point(n *node, attr *meta.Attr, content client.Content, closing *handle, isPart bool) (*meta.Reply, error) {
+func (fs *filesystem) point(n *node, attr *meta.Attr, content client.Content, closing *handle, flag meta.Flags) (*meta.Reply, error) {
 	d := n.draftToSave()
 	save := fs.through
 	if d.handle == closing && fs.mayCloseEarly(closing) {
 		save = fs.saveAndClose
 	}
 	request := meta.Request{
-		Op: meta.OpSetAttr, Set: meta.SetContent | meta.SetMtime | d.keep, IfVersion: attr.Version, As: d.author,
+		Op: meta.OpSetAttr, Flags: flag, Set: meta.SetContent | meta.SetMtime | d.keep, IfVersion: attr.Version, As: d.author,
 		Size: content.Size, Digest: content.Digest, Value: content.Locator, Mode: attr.Mode, Mtime: d.mtime, Atime: d.atime,
 	}
-	if isPart {
-		request.Flags |= meta.Abandon
-	}
 	reply, err := save(d.handle, request)
+	if flag == meta.Whole && lacksRules8(err) {
+		request.Flags = 0
+		reply, err = save(d.handle, request)
+	}
 	// The author may not be the owner, or no longer. Only the owner may give the mode or the atime.
 	for _, denied := range []meta.Set{meta.SetMode, meta.SetAtime} {
 		if errors.Is(err, meta.NotPermitted) && request.Set&denied != 0 {

@@ -96,11 +96,16 @@ func (h History) ReachesBackTo(older *meta.Attr) bool {
 
 // Replaces reports whether the newer contents whose history this is were written anew, and keep nothing of older ones.
 func (h History) Replaces(older, newer *meta.Attr) bool {
+	return !h.ReachesBackTo(older) && (isBlank(newer) || h.Rewrites(older, newer))
+}
+
+// Rewrites reports whether each of their bytes has been written since older ones were saved, in place or not.
+func (h History) Rewrites(older, newer *meta.Attr) bool {
 	kept := Extents{{0, int64(newer.Size)}}
 	for _, written := range h.writtenBetween(older, newer) {
 		kept.Remove(written)
 	}
-	return !h.ReachesBackTo(older) && (isBlank(newer) || len(kept) == 0)
+	return len(kept) == 0
 }
 
 func (h History) writtenBetween(older, newer *meta.Attr) Extents {

@@ -13,34 +13,6 @@ import (
 	"ledgerline/meta"
 )
 
-// TestAVaultLocksNoPartWhoseMountIsCutOffAfterItsSave is explained in journal/bugs/J85-what-a-vault-cannot-tell.md, as is the next.
-func TestAVaultLocksNoPartWhoseMountIsCutOffAfterItsSave(t *testing.T) {
-	r := newRig(t)
-	r.makeVault("v")
-	m := r.mountWith(r.dialImpatiently(), 0)
-	file := r.depositPart(m, "v/f")
-	defer r.decideFor(meta.OpSetAttr, gatewaytest.NoMajority)()
-	_, _ = file.WriteString("rest") // it may fail
-	m.fs.cell.closed.Store(true)    // it opens nothing again
-	r.endSession(m)
-	r.awaitSettlingTime("v/purged")
-	r.expectUnlocked("v/f")
-}
-
-func TestAnEmptyDepositSettlesIfItsMountDiesBeforeTheRelease(t *testing.T) {
-	r := newRig(t)
-	r.makeVault("v")
-	m := r.mount()
-	r.ok(closeCopy(r.open(m.path("v/f")))) // until the release, the mount cannot tell this from a last close
-	m.fs.cell.closed.Store(true)
-	r.endSession(m)
-	r.awaitSettlingTime("v/purged")
-	r.awaitSettlingTime("v/witness")
-	if !r.isLocked("v/f") {
-		t.Error("the file was closed, and is not locked")
-	}
-}
-
 // TestAFileThatIsRemovedDuringItsPauseTakesLocksAndAttributes is explained in journal/bugs/J94-two-needless-estales.md.
 func TestAFileThatIsRemovedDuringItsPauseTakesLocksAndAttributes(t *testing.T) {
 	r := newRig(t)

@@ -1,0 +1,98 @@
+package mount
+
+import (
+	"os"
+	"os/exec"
+	"testing"
+)
+
+// depositor begins a deposit of the file that is its first argument. Its second is how it goes on.
+const depositor = `
+import ctypes, mmap, os, signal, subprocess, sys, threading, time
+libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.c_void_p
+f = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT, 0o644)
+os.write(f, b"half")
+
+def die(number=signal.SIGKILL):
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    os.kill(os.getpid(), number)
+    time.sleep(60)
+
+def child(script):
+    subprocess.run(["sh", "-c", script], stdout=f)
+
+def threads():
+    for _ in range(8):
+        threading.Thread(target=time.sleep, args=[60], daemon=True).start()
+
+def link():
+    pages = ctypes.c_void_p(libc.mmap(None, 4, mmap.PROT_WRITE, mmap.MAP_SHARED, f, ctypes.c_long(0)))
+    os.close(f)
+    ctypes.memmove(pages, b"HALF", 4)
+    return pages
+
+exec(sys.argv[2])
+`
+
+func TestAVaultLocksNothingThatAKilledWriterLeaves(t *testing.T) {
+	_, err := exec.LookPath("python3")
+	if err != nil {
+		t.Skip("this test needs python3")
+	}
+	type ending struct{ script, contents string }
+	parts := []ending{
+		{"die(signal.SIGINT)", "half"},
+		{"die(signal.SIGTERM)", "half"},
+		{"threads(); die()", "half"},
+		{"os.fsync(f); die()", "half"},
+		{"os.close(os.dup(f)); die()", "half"},
+		{"child('printf more'); die()", "halfmore"},
+		{"child('printf more; kill -9 $$'); os.close(f)", "halfmore"},
+		{"link(); die()", "HALF"},
+		{"libc.msync(link(), 4, 4); die()", "HALF"},
+	}
+	wholes := []ending{
+		{"os._exit(1)", "half"},
+		{"threads(); os._exit(0)", "half"},
+		{"child('kill -9 $$'); os.close(f)", "half"},
+		{"child('printf more; kill -9 $$'); os.write(f, b'!')", "halfmore!"},
+		{"os.close(f); die()", "half"},
+		{"link()", "HALF"},
+		{"threads(); link(); os._exit(0)", "HALF"},
+		{"pages = link(); time.sleep(1); libc.munmap(pages, 4)", "HALF"},
+		{"libc.munmap(link(), 4); os.rename(sys.argv[1], sys.argv[1] + '~'); os.rename(sys.argv[1] + '~', sys.argv[1])", "HALF"},
+	}
+	underEachRules(t, func(t *testing.T, r *rig) {
+		r.makeVault("v")
+		m := r.mount()
+		for _, e := range append(parts, wholes...) {
+			program := exec.Command("python3", "-c", depositor, m.path("v/"+e.script), e.script)
+			program.Stderr = os.Stderr
+			_ = program.Run() // most are killed
+			r.awaitReleases(m)
+			r.holds(m.path("v/"+e.script), e.contents)
+		}
+		for _, e := range wholes {
+			r.awaitLock("v/" + e.script)
+		}
+		r.awaitSettlingTime("v/witness")
+		for _, e := range parts {
+			r.ok(m.write("v/"+e.script, "repeated"))
+		}
+		for _, e := range parts {
+			r.awaitLock("v/" + e.script)
+		}
+	})
+}
+
+func TestAVaultLocksNoFileThatWasMappedWhenItsMountDied(t *testing.T) {
+	underEachRules(t, func(t *testing.T, r *rig) {
+		r.makeVault("v")
+		m := r.mount()
+		deferLastCloses(t)
+		r.link(m.path("v/f"))
+		r.kill(m)
+		r.expectUnlocked("v/f")
+	})
+}

@@ -1,0 +1,292 @@
+package mount
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/meta"
+)
+
+// kill leaves the cell with no more of a mount than it would have of one that was killed.
+func (r *rig) kill(m *Mount) {
+	m.fs.cell.closed.Store(true) // it opens nothing again
+	r.endSession(m)
+	r.awaitSettlingTime("v/purged")
+}
+
+// deferLastCloses lets the close of a copy pass for the last, however busy the machine is.
+func deferLastCloses(t *testing.T) {
+	closeSlack.Store(int64(time.Hour))
+	t.Cleanup(func() { closeSlack.Store(0) })
+}
+
+func (r *rig) isPart(name string) bool {
+	return must(r.client.Do(r.Context(), &meta.Request{Op: meta.OpUsage, Path: name})).More
+}
+
+// replaceByAPI saves as a client that knows nothing of parts.
+func (r *rig) replaceByAPI(name, text string) {
+	attr := must(r.client.Stat(r.Context(), name))
+	content := must(r.store.Put(r.Context(), attr, strings.NewReader(text), int64(len(text))))
+	must(r.session.Do(r.Context(), &meta.Request{
+		Op: meta.OpSetAttr, Path: name, Set: meta.SetContent, Size: content.Size, Digest: content.Digest, Value: content.Locator,
+	}))
+}
+
+func TestAVaultLocksNoPartWhoseMountIsCutOffAfterItsSave(t *testing.T) {
+	underEachRules(t, func(t *testing.T, r *rig) {
+		r.makeVault("v")
+		m, synchronous := r.mountWith(r.dialImpatiently(), 0), r.mountSynchronous()
+		r.depositPart(m, "v/synced")
+		r.open(m.path("v/made"))
+		must(r.open(synchronous.path("v/written")).WriteString("part"))
+		unlocked := r.open(m.path("v/unlocked"))
+		r.ok(errors.Join(flock(unlocked, unix.LOCK_EX), writing("part")(unlocked), flock(unlocked, unix.LOCK_UN)))
+		modeless := must(os.OpenFile(m.path("v/modeless"), os.O_WRONLY|os.O_CREATE, 0))
+		defer modeless.Close()
+		r.ok(errors.Join(writing("part")(modeless), modeless.Sync(), modeless.Chmod(0o644)))
+
+		file := r.depositPart(m, "v/cut off")
+		defer r.decideFor(meta.OpSetAttr, gatewaytest.NoMajority)()
+		must(file.WriteString("rest"))
+		synchronous.fs.cell.close()
+		r.kill(m)
+		r.expectUnlocked("v/synced", "v/made", "v/written", "v/unlocked", "v/modeless", "v/cut off")
+	})
+}
+
+func TestABlankDepositSettlesIfItsMountDiesBeforeTheRelease(t *testing.T) {
+	r := newRig(t)
+	r.makeVault("v")
+	m := r.mount()
+	deferLastCloses(t)
+	holes := r.open(m.path("v/holes"))
+	r.ok(holes.Truncate(page))
+	r.ok(closeCopy(holes))
+	r.ok(closeCopy(r.open(m.path("v/empty"))))
+	r.kill(m)
+	r.awaitLock("v/empty")
+	r.awaitLock("v/holes")
+}
+
+func TestACloseThatWasNotTheLastIsTakenBack(t *testing.T) {
+	underEachRules(t, func(t *testing.T, r *rig) {
+		r.makeVault("v")
+		m := r.mount()
+		files := map[string]*os.File{}
+		for _, name := range []string{"v/empty", "v/text", "v/finished"} {
+			files[name] = r.open(m.path(name))
+			r.ok(writing(strings.TrimPrefix(name, "v/empty"))(files[name]))
+			r.ok(closeCopy(files[name]))
+		}
+		for name := range files {
+			gatewaytest.Eventually(t, name+" is a part again", func() bool { return r.isPart(name) })
+		}
+		r.ok(files["v/finished"].Close())
+		r.kill(m)
+		r.awaitLock("v/finished")
+		r.expectUnlocked("v/empty", "v/text")
+	})
+}
+
+func TestAWriteFailsUnlessItCanTakeBackAClose(t *testing.T) {
+	r := newRig(t)
+	r.makeVault("v")
+	m := r.mountWith(r.dialImpatiently(), 0)
+	deferLastCloses(t)
+	file := r.open(m.path("v/f"))
+	must(file.WriteString("half"))
+	r.ok(closeCopy(file))
+	endOutage := r.decideFor(meta.OpSetAttr, gatewaytest.NoMajority)
+	r.want(writing("rest")(file), syscall.EIO)
+	r.want(file.Close(), syscall.EIO)
+	endOutage()
+	r.awaitReleases(m)
+	gatewaytest.Eventually(t, "the cell is told", func() bool { return r.isPart("v/f") })
+	r.expectUnlocked("v/f")
+}
+
+func TestACloseWhoseAnswerIsLostLeavesAPart(t *testing.T) {
+	underEachRules(t, func(t *testing.T, r *rig) {
+		r.makeVault("v")
+		m := r.mountWith(r.dialImpatiently(), 0)
+		file := r.open(m.path("v/f"))
+		must(file.WriteString("text"))
+		var isLost bool
+		r.cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+			for _, call := range calls {
+				isLost = isLost || call.Set&meta.SetContent != 0
+			}
+			if isLost {
+				return gatewaytest.Doubted
+			}
+			return gatewaytest.Answered
+		})
+		r.want(file.Close(), syscall.EIO)
+		r.cell.Decide(nil)
+		r.awaitReleases(m)
+		r.expectUnlocked("v/f")
+		r.ok(m.write("v/f", "text"))
+		r.awaitLock("v/f")
+	})
+}
+
+func TestASecondMountWaitsForADepositAndIsThenRefused(t *testing.T) {
+	r := newRig(t)
+	r.makeVault("v")
+	here, there := r.mount(), r.mount()
+	first := r.depositPart(here, "v/f")
+	must(first.WriteString("next"))
+	haste.Store(int64(takeoverTime - time.Second))
+	r.want(there.write("v/f", "another's"), syscall.EBUSY)
+	r.want(os.Truncate(there.path("v/f"), 0), syscall.EBUSY)
+	haste.Store(0)
+	r.holds(there.path("v/f"), "part")
+
+	repeated := make(chan error)
+	go func() { repeated <- useFile(there.path("v/f"), os.O_WRONLY, writingAt(" and rest", 4)) }()
+	_, err := first.WriteAt([]byte("rest"), maxFileBytes)
+	r.want(err, syscall.EFBIG)
+	r.want(first.Close(), syscall.EFBIG)
+	r.ok(<-repeated)
+	r.awaitLock("v/f")
+	r.holds(here.path("v/f"), "part and rest")
+}
+
+func TestAStalledWriterUnlocksNoDepositThatWasRepeated(t *testing.T) {
+	underEachRules(t, func(t *testing.T, r *rig) {
+		r.makeVault("v")
+		here, there := r.mount(), r.mount()
+		stall := func(name string) *os.File {
+			file := r.depositPart(here, name)
+			must(file.WriteString(" an"))
+			return file
+		}
+
+		own := stall("v/same mount")
+		r.ok(useFile(here.path("v/same mount"), os.O_WRONLY, writingAt("part and rest", 0)))
+		if r.isPart("v/same mount") {
+			t.Error("a deposit that was written anew is a part")
+		}
+		r.ok(own.Close())
+		r.awaitReleases(here)
+
+		paused := stall("v/paused")
+		n := here.nodeOf(paused)
+		n.work.Lock() // it opens nothing again meanwhile
+		r.endSession(here)
+		err := useFile(there.path("v/paused"), os.O_WRONLY, writingAt(" AND REST", 4))
+		n.work.Unlock()
+		r.ok(err)
+		r.want(paused.Close(), syscall.ESTALE)
+		r.awaitLock("v/same mount")
+		r.awaitLock("v/paused")
+		r.holds(there.path("v/paused"), "part AND REST")
+	})
+}
+
+func TestUnderRules7AStalledWriterUnlocksNoDepositThatAnotherMountWroteAnew(t *testing.T) {
+	r := newRigUnder(t, meta.Rules7)
+	r.makeVault("v")
+	stalled := r.depositPart(r.mount(), "v/f")
+	must(stalled.WriteString(" an"))
+	r.ok(useFile(r.mount().path("v/f"), os.O_WRONLY, writingAt("part and rest", 0)))
+	r.want(stalled.Close(), syscall.ESTALE)
+	r.awaitLock("v/f")
+}
+
+func TestADepositOutlastsTheSwitchOfRules(t *testing.T) {
+	r := newRigUnder(t, meta.Rules7)
+	r.makeVault("v")
+	m := r.mount()
+	deferLastCloses(t)
+	beginnings := map[string]func(*os.File) error{
+		"made":    func(*os.File) error { return nil },
+		"written": writing("part"),
+		"synced":  func(file *os.File) error { return errors.Join(writing("part")(file), file.Sync()) },
+		"closed":  func(file *os.File) error { return errors.Join(writing("part")(file), closeCopy(file)) },
+	}
+	files := map[string]*os.File{}
+	for name, begin := range beginnings {
+		for _, end := range []string{" and finished", " and failed", " and died"} {
+			files["v/"+name+end] = r.open(m.path("v/" + name + end))
+			r.ok(begin(files["v/"+name+end]))
+		}
+	}
+	r.cell.Follow(meta.Rules8)
+	var parts []string
+	for name := range beginnings {
+		name = "v/" + name
+		r.ok(files[name+" and finished"].Close())
+		r.want(writingAt("rest", maxFileBytes)(files[name+" and failed"]), syscall.EFBIG)
+		r.want(files[name+" and failed"].Close(), syscall.EFBIG)
+		must(files[name+" and died"].WriteString("more"))
+		parts = append(parts, name+" and failed", name+" and died")
+	}
+	for name := range beginnings {
+		r.awaitLock("v/" + name + " and finished")
+	}
+	r.kill(m)
+	r.expectUnlocked(parts...)
+}
+
+func TestAVaultLocksWhateverOrdinaryToolsDeposit(t *testing.T) {
+	underEachRules(t, func(t *testing.T, r *rig) {
+		r.makeVault("v")
+		m, source := r.mount(), t.TempDir()
+		copies := map[string]string{
+			"cp":    "cp -a $s v/cp",
+			"tar":   "mkdir v/tar; tar c -C $s . | tar x -C v/tar",
+			"rsync": "rsync -aS $s/ v/rsync",
+		}
+		if _, missing := exec.LookPath("rsync"); missing != nil {
+			delete(copies, "rsync")
+		}
+		r.shell(m, 0, "cd "+source+"; echo text > text; : > empty; truncate -s 1M holes; mkfifo fifo; ln -s text near; ln -s /far far", "")
+		for _, script := range copies {
+			r.shell(m, 0, "s="+source+"; "+script, "")
+		}
+		r.shell(m, 0, "cd v; touch touched; flock locked true; { /bin/echo a; sleep 1; echo b; } > log; sleep 1 > quiet; : > resized; truncate -s 9 resized", "")
+		r.ok(unix.Mknod(m.path("v/node"), unix.S_IFREG|0o644, 0))
+		for tool := range copies {
+			for _, name := range []string{"text", "empty", "holes", "fifo", "near", "far"} {
+				r.awaitLock("v/" + tool + "/" + name)
+			}
+		}
+		for _, name := range []string{"touched", "locked", "log", "quiet", "resized", "node"} {
+			r.awaitLock("v/" + name)
+		}
+		r.holds(m.path("v/log"), "a\nb\n")
+	})
+}
+
+func TestTheCloseOfASyncedDepositChangesNoTime(t *testing.T) {
+	underEachRules(t, func(t *testing.T, r *rig) {
+		r.makeVault("v")
+		m := r.mount()
+		for _, name := range []string{"v/written", "v/dated"} {
+			file := r.depositPart(m, name)
+			if name == "v/dated" {
+				r.ok(giveTime(file))
+			}
+			var before, after unix.Stat_t
+			r.ok(unix.Stat(file.Name(), &before))
+			r.ok(closeCopy(file))
+			r.ok(unix.Stat(file.Name(), &after))
+			r.ok(file.Close())
+			r.awaitLock(name)
+			saved := must(r.client.Stat(t.Context(), name)).Mtime
+			if before != after || saved != before.Mtim.Nano() {
+				t.Errorf("%s was %+v, became %+v, and is saved with the mtime %d", name, before, after, saved)
+			}
+		}
+	})
+}
