@@ -41,6 +41,8 @@ type handle struct {
 	keepsUnsettled bool
 	// progress says how far it has got with a deposit. The work lock guards it.
 	progress progress
+	// mappedBy is the process that closerOf last found to have a deposit mapped, or 0.
+	mappedBy atomic.Uint32
 	// place is the link that it was opened by.
 	place place
 

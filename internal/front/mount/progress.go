@@ -145,11 +145,16 @@ func (fs *filesystem) closerOf(h *handle, caller fuse.Caller) *closer {
 		return new(closer)
 	}
 	c := &closer{process: processOf(caller), isDying: isDyingBySignal(caller.Pid)}
-	for _, process := range []uint32{c.process, h.process} {
-		if c.mapper == 0 && h.reads() && slices.ContainsFunc(fs.mappingsIn(process, h.node), isSharedForWriting) {
+	if !h.reads() {
+		return c
+	}
+	for _, process := range slices.Compact([]uint32{h.mappedBy.Load(), c.process, h.process}) {
+		if slices.ContainsFunc(fs.mappingsIn(process, h.node), isSharedForWriting) {
 			c.mapper = process
+			break
 		}
 	}
+	h.mappedBy.Store(c.mapper)
 	return c
 }
 

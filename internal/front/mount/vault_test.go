@@ -23,7 +23,7 @@ func (r *rig) makeVault(name string) {
 }
 
 func (r *rig) isLocked(name string) bool {
-	return must(r.client.Stat(r.Context(), name)).RetainMode != 0
+	return must(r.client.Do(r.Context(), &meta.Request{Op: meta.OpStat, Path: name})).Attr.RetainMode != 0
 }
 
 // awaitSettlingTime waits until a file that is made now has settled.

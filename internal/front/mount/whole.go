@@ -89,7 +89,7 @@ func (fs *filesystem) saveDepositAtClose(h *handle, by *closer) error {
 	if err != nil || p.killed {
 		p.leftAt = n.deposit.now()
 	}
-	if p.killed {
+	if p.unfinished {
 		_ = fs.takeBackWhole(h) // the release tries again
 	}
 	fs.expectRelease(h)
