@@ -28,3 +28,9 @@ Open. The half second by which a file can settle early is [N6](N6-a-stall-settle
 ## Test
 
 The known tests `TestAVaultLocksNoPartWhoseMountIsCutOffAfterItsSave` and `TestAnEmptyDepositSettlesIfItsMountDiesBeforeTheRelease`.
+
+## The fix
+
+[A deposit is now a part until a close says that it is whole](../deposits-in-the-mount.md). That took the first and the third of those options, and rules 8 for the empty file. The entry has what remains.
+
+Tests: `TestAVaultLocksNoPartWhoseMountIsCutOffAfterItsSave`, `TestABlankDepositSettlesIfItsMountDiesBeforeTheRelease` and `TestAVaultLocksNothingThatAKilledWriterLeaves`.

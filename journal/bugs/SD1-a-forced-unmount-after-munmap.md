@@ -26,6 +26,6 @@ The abort wakes the mount before the unmount has left the directory, so an idle 
 On a mount that is busy indeed, a closed file with mapped writes is saved unless `/proc` shows some process that maps it for writing or has a writer's descriptor. Asking only the opener was tried first, and misses a child that has inherited the mapping.
 The same look keeps `umount -f -l` from saving a mapping that is still being written, which [TK1](TK1-a-forced-unmount.md) had left.
 
-A writer that dies of the abort before that look has the pages saved that Linux had already handed over. Linux sends the same requests for `munmap` as for a death, and a writer that is killed a moment earlier leaves the same, as on a disk. A vault takes such a file for a part.
+A writer that dies of the abort before that look has the pages saved that Linux had already handed over. Linux sends the same requests for `munmap` as for a death, and a writer that is killed a moment earlier leaves the same, as on a disk. A vault takes such a file for a part if the mount can see that its writer was killed.
 
 Test: `TestAForcedUnmountSavesWhatWasUnmappedAndNothingThatIsMapped`, which replaces the script.

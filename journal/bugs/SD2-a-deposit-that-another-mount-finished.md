@@ -19,3 +19,10 @@ None. A save that wrote every byte anew could be told apart, but `rsync --append
 ## Test
 
 The known script `SD2-a-deposit-that-another-mount-finished-never-locks`.
+
+## The later fix
+
+Under rules 8 [a deposit has one mount at a time](../deposits-in-the-mount.md). The `rsync` waits, and fails with `EBUSY` if the first writer is still there. A writer whose session has ended marks nothing that another has saved since.
+Under rules 7 a save that wrote every byte anew is told apart.
+
+`TestASecondMountWaitsForADepositAndIsThenRefused`, `TestAStalledWriterUnlocksNoDepositThatWasRepeated` and `TestUnderRules7AStalledWriterUnlocksNoDepositThatAnotherMountWroteAnew` replace the script.

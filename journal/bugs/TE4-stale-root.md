@@ -43,4 +43,6 @@ With the first cell paused, over 30 commands were run in the second, beside thos
 
 The stand-in shows the present as its times, the size 0 and one link, which programs take for "not counted". The last times that the first cell showed would hide a change that it confirmed to somebody else just before it went down.
 
-Test: `TestTheRootShowsThePresentWhileTheFirstCellIsDown`. The known test demanded the true mtime or a refusal, and no mount can give either.
+Test: `TestTheRootShowsThePresentWhileTheFirstCellIsDown`. 
+The claim above, that Linux asks alike for a `stat` and for its check of a path, [proved wrong](../limits-attacked.md). But programs in the volumes that are well stat the root too, so a refusal would still break them.
+Only the first cell has the true times, as the known test `TestAMountsRootHasItsTrueTimesWhileTheFirstCellIsDown` shows.

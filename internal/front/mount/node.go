@@ -184,8 +184,8 @@ func (n *node) withDraft() meta.Attr {
 	return attr
 }
 
-// asStandIn is for another cell's root, which is shown while the first cell is down. Linux asks alike for a stat and for its check of a
-// path, so a refusal would stop every volume. The root counts as changed just now, and has the size and links that mean "not counted".
+// asStandIn is for another cell's root, which is shown while the first cell is down. Programs in the other volumes stat the root, so
+// a refusal would break them. The root counts as changed just now, and has the size and links that mean "not counted".
 func asStandIn(root meta.Attr, now int64) meta.Attr {
 	root.Atime, root.Mtime, root.Ctime = now, now, now
 	root.Size, root.Nlink = 0, 1
