@@ -22,10 +22,10 @@ func TestNoChildOfAMountHasItsDevice(t *testing.T) {
 }
 
 func TestTheHelperMountsWithAllOptions(t *testing.T) {
-	fs := &filesystem{dir: mounttest.Dir(t), Options: Options{ReadOnly: true, NoExec: true}}
+	fs := &filesystem{dir: mounttest.Dir(t), Options: Options{ReadOnly: true, NoExec: true, Sync: true}}
 	device := must(fs.attachByHelper())
 	defer device.Close()
-	want := fmt.Sprintf("ledgerline %s fuse.ledgerline ro,nosuid,nodev,noexec,", fs.dir)
+	want := fmt.Sprintf("ledgerline %s fuse.ledgerline ro,sync,nosuid,nodev,noexec,", fs.dir)
 	_, rest, found := strings.Cut(string(must(os.ReadFile("/proc/self/mounts"))), want)
 	if options, _, _ := strings.Cut(rest, " "); !found || !strings.Contains(options, "default_permissions") {
 		t.Errorf("no mount is listed as %s with default_permissions", want)

@@ -151,6 +151,8 @@ func (fs *filesystem) concludeDeposit(h *handle) error {
 		return nil
 	case h.isWhole():
 		return fs.sayWhole(h)
+	case n.deposit.told == asPart && h.hasLapsed():
+		return nil // another mount may have finished it since, even with the same contents
 	}
 	return fs.sayPart(h) // whatever it was told, since under rules 7 the file was not made as a part, and another mount may have saved it
 }
@@ -232,5 +234,7 @@ func (fs *filesystem) tell(h *handle, v verdict, isOwn func(meta.Attr) bool, sen
 	return err
 }
 
-// mayHaveLapsed reports whether a session may have ended with the handle since savedIn was set.
-func (h *handle) mayHaveLapsed() bool { return h.id != h.progress.savedIn || h.mayBeLost() }
+// hasLapsed reports whether a session has ended with the handle since savedIn was set.
+func (h *handle) hasLapsed() bool { return h.id != h.progress.savedIn || isClosed(h.lost) }
+
+func (h *handle) mayHaveLapsed() bool { return h.hasLapsed() || h.mayBeLost() }
