@@ -44,6 +44,9 @@ Two mounts cannot tell each other that, which was SD2. So a second mount's open 
 A save without `Abandon` stands for `Whole`, and so does setting the size that the file has. Rules 7 cannot make a file as a part, but take a blank one for that if its session ends, so the mount only has to say so when a writer gives up.
 That let the extra session go, by which a failed blank deposit was closed. Rules 7 let a second mount in, as do rules 8 if that is of release 0.6.0. A writer that gives up then still marks what the other has only patched or extended.
 
+Wrong guess: that this kept all of [SM3](bugs/SM3-a-deposit-of-two-mounts.md)'s fix. Its test passed by a race: the second mount had synced, and its later `close` undid the first's mark. Rules 7 cannot say that another has the file open.
+So there an `fsync` of a file that the writer has neither made nor emptied leaves it unmarked, as in 0.6.0, and the `close` says nothing more.
+
 ## What no program can tell
 
 - Linux sends the same request for every `close`, and names the last only after it has returned. A mount that dies or is cut off within half a second of the close of a copied descriptor leaves what that saved to be locked. Waiting for the release instead would unlock whole files in the same window.

@@ -155,9 +155,9 @@ func TestUnderRules7ADepositOfTwoMountsStaysUnlockedIfOneBreaksOff(t *testing.T)
 		_, err := first.WriteAt([]byte("rest"), maxFileBytes)
 		r.want(err, syscall.EFBIG)
 		r.want(first.Close(), syscall.EFBIG)
+		r.awaitReleases(here)
 		r.ok(second.Close())
 	}
-	r.awaitReleases(here)
 	r.awaitReleases(there)
 	r.expectUnlocked(names...)
 }

@@ -2,6 +2,8 @@ package mount
 
 import (
 	"errors"
+	"math"
+	"slices"
 
 	"ledgerline/meta"
 )
@@ -11,6 +13,16 @@ import (
 
 // lacksRules8 is for the answer to a request that is valid but for such a flag.
 func lacksRules8(err error) bool { return errors.Is(err, meta.Invalid) }
+
+// partUnderRules8 is Abandon, with a flag that has no effect on a save but to make rules 7 refuse it.
+const partUnderRules8 = meta.Abandon | meta.Resume
+
+// mayHaveJoinedOtherMount reports whether a draft patches or extends a file that another mount may be depositing, as rules 7 allow.
+// Its fsync must then leave the file unmarked, so that its close has nothing to say. That would undo the mark of the other, if it had given up.
+func (fs *filesystem) mayHaveJoinedOtherMount(n *node) bool {
+	hasBegunFile := func(h *handle) bool { return !h.released.Load() && (h.made || h.progress.filled == math.MaxInt64) }
+	return !fs.Sync && n.setbackOfDraft() == nil && !slices.ContainsFunc(n.deposit.writers, hasBegunFile)
+}
 
 // saveOwnSize ends a part, by giving the file the size that it has. Its mode and mtime stay, if the mount may set those. It needs the work lock.
 func (fs *filesystem) saveOwnSize(h *handle, attr meta.Attr) (err error) {

@@ -136,9 +136,16 @@ func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 	var reply *meta.Reply
 	flag := fs.flagOfSave(n, closing)
 	sent := time.Now()
-	n.whileSaving(func() { reply, err = fs.point(n, &attr, content, closing, flag) })
+	sentFlag := flag
+	n.whileSaving(func() {
+		reply, err = fs.point(n, &attr, content, closing, flag)
+		if flag&(meta.Whole|meta.Resume) != 0 && lacksRules8(err) {
+			sentFlag = 0
+			reply, err = fs.point(n, &attr, content, closing, sentFlag)
+		}
+	})
 	fs.store.Withdraw(context.Background(), content, err)
-	n.noteSave(content, flag, err)
+	n.noteSave(content, flag, sentFlag, err)
 	misdated := err == nil && !n.clock.check(sent, reply.Attr.Ctime)
 	if err == nil && !d.blank {
 		err = fs.store.Confirm(context.Background(), &reply.Attr)
@@ -175,10 +182,6 @@ func (fs *filesystem) point(n *node, attr *meta.Attr, content client.Content, cl
 		Size: content.Size, Digest: content.Digest, Value: content.Locator, Mode: attr.Mode, Mtime: d.mtime, Atime: d.atime,
 	}
 	reply, err := save(d.handle, request)
-	if flag == meta.Whole && lacksRules8(err) {
-		request.Flags = 0
-		reply, err = save(d.handle, request)
-	}
 	// The author may not be the owner, or no longer. Only the owner may give the mode or the atime.
 	for _, denied := range []meta.Set{meta.SetMode, meta.SetAtime} {
 		if errors.Is(err, meta.NotPermitted) && request.Set&denied != 0 {

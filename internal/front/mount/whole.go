@@ -46,12 +46,14 @@ func (fs *filesystem) flagOfSave(n *node, closing *handle) meta.Flags {
 		return 0
 	case closing.isWhole():
 		return meta.Whole
+	case closing == nil && fs.mayHaveJoinedOtherMount(n):
+		return partUnderRules8
 	}
 	return meta.Abandon
 }
 
-// noteSave follows the draft's save with some flag, which ended with some error or none.
-func (n *node) noteSave(content client.Content, flag meta.Flags, err error) {
+// noteSave follows the draft's save with some flag, which ended with some error or none. Sent is 0 if rules 7 have refused that flag.
+func (n *node) noteSave(content client.Content, flag, sent meta.Flags, err error) {
 	if flag == 0 || err != nil && !errors.Is(err, meta.OutcomeUnknown) {
 		return
 	}
@@ -65,9 +67,12 @@ func (n *node) noteSave(content client.Content, flag meta.Flags, err error) {
 		}
 		p.saved, p.savedIn = append(p.saved, content), h.id
 	}
-	if flag == meta.Whole {
+	switch {
+	case flag == meta.Whole:
 		n.deposit.noteTold(asWhole, err)
-	} else {
+	case sent == 0 && err == nil:
+		n.deposit.told = asWhole // but its writers may go on
+	default:
 		n.deposit.noteTold(asPart, err)
 	}
 }

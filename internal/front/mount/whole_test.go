@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"ledgerline/client"
 	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/meta"
 )
@@ -298,6 +299,29 @@ func TestTheCloseOfASyncedDepositChangesNoTime(t *testing.T) {
 			if before != after || saved != before.Mtim.Nano() {
 				t.Errorf("%s was %+v, became %+v, and is saved with the mtime %d", name, before, after, saved)
 			}
+		}
+	})
+}
+
+func TestAResumedDepositIsAPartUntilItIsClosed(t *testing.T) {
+	underEachRules(t, func(t *testing.T, r *rig) {
+		r.makeVault("v")
+		m := r.mount()
+		resume := func(name string) *os.File {
+			must(r.session.Create(t.Context(), name, 0o644, client.Content{}))
+			r.replaceByAPI(name, "part")
+			file := r.openWith(m.path(name), os.O_WRONLY|os.O_APPEND)
+			r.ok(errors.Join(writing("more")(file), file.Sync()))
+			return file
+		}
+		r.ok(resume("v/closed").Close())
+		must(resume("v/written").WriteString("rest"))
+		resume("v/synced")
+		r.kill(m)
+		r.awaitLock("v/closed")
+		r.expectUnlocked("v/written")
+		if r.isLocked("v/synced") != strings.HasSuffix(t.Name(), "7") {
+			t.Error("only under rules 7 does an fsync finish a file that another client began")
 		}
 	})
 }
