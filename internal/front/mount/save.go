@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"syscall"
 	"time"
 
@@ -15,8 +16,8 @@ import (
 // maxCommits is how often a draft is stored for a file that others keep changing.
 const maxCommits = 64
 
-// save stores the draft of a handle's file. Closing is that handle if the kernel is closing it, and otherwise nil.
-func (fs *filesystem) save(h, closing *handle) error {
+// save stores the draft of a handle's file. The closer is nil unless the kernel is closing that handle.
+func (fs *filesystem) save(h *handle, by *closer) error {
 	n := h.node
 	fs.lockBetweenWrites(n)
 	defer n.work.Unlock()
@@ -24,14 +25,15 @@ func (fs *filesystem) save(h, closing *handle) error {
 	if n.draft == nil && h.failure == nil && h.writes() && fs.wasDestroyed(h) {
 		return syscall.ESTALE
 	}
-	err := asFailedSave(n, fs.finishDeposit(h, closing != nil))
-	if err == nil {
-		err = fs.commitFor(h, closing)
+	switch {
+	case by == nil:
+		err := fs.commitFor(h, nil)
+		h.progress.failedSync = err
+		return err
+	case fs.isDeposit(n):
+		return fs.saveDepositAtClose(h, by)
 	}
-	if closing == nil || err != nil {
-		fs.noteSync(h, err)
-	}
-	return err
+	return fs.commitFor(h, h)
 }
 
 // mayBeLost reports whether the cell's handle may have ended with its session.
@@ -64,6 +66,7 @@ func (fs *filesystem) commit(n *node, closing *handle) error {
 	if n.draft == nil || n.draft.handle == nil {
 		return nil
 	}
+	defer fs.cell.beginAttempt(attempt{users: n.authors()})()
 	fs.resume(n.draft.handle)
 	if n.draft.handle.session == nil {
 		return nil
@@ -71,6 +74,7 @@ func (fs *filesystem) commit(n *node, closing *handle) error {
 	err := fs.commitAmongOthers(n, closing)
 	if errors.Is(err, meta.Retained) {
 		n.frozen.Store(true)
+		fs.explainDefault(n, err)
 	}
 	if errors.Is(err, errLockLost) || errors.Is(err, meta.Retained) {
 		return fs.abandon(n, err)
@@ -123,21 +127,25 @@ func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 	d := n.draft
 	content := client.Content{Size: uint64(d.size)}
 	if !d.blank {
-		content, err = n.scratch.Put(fs.store, &attr, n.edits.HistoryAfter(fs.store, &attr, d.size, fs.datesOfSave(n)))
+		isNew := slices.ContainsFunc(n.handles, func(h *handle) bool { return h.made }) || d.handle.made
+		content, err = n.scratch.Put(fs.store, &attr, n.edits.HistoryAfter(fs.store, &attr, d.size, fs.datesOfSave(n), isNew))
 		if err != nil {
 			return err
 		}
 	}
 	var reply *meta.Reply
-	isPart := fs.isSavingPart(n)
+	flag := fs.flagOfSave(n, closing)
 	sent := time.Now()
-	n.whileSaving(func() { reply, err = fs.point(n, &attr, content, closing, isPart) })
-	fs.store.Withdraw(context.Background(), content, err)
-	if err == nil || errors.Is(err, meta.OutcomeUnknown) {
-		for _, h := range n.edits.writers {
-			h.progress.noteSent(content, err == nil)
+	sentFlag := flag
+	n.whileSaving(func() {
+		reply, err = fs.point(n, &attr, content, closing, flag)
+		if flag&(meta.Whole|meta.Resume) != 0 && lacksRules8(err) {
+			sentFlag = 0
+			reply, err = fs.point(n, &attr, content, closing, sentFlag)
 		}
-	}
+	})
+	fs.store.Withdraw(context.Background(), content, err)
+	n.noteSave(content, flag, sentFlag, err)
 	misdated := err == nil && !n.clock.check(sent, reply.Attr.Ctime)
 	if err == nil && !d.blank {
 		err = fs.store.Confirm(context.Background(), &reply.Attr)
@@ -150,8 +158,6 @@ func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 	}
 	n.scratch.Saved(content)
 	n.fetched = content
-	n.failed.Store(false)
-	defer fs.noteSaved(n.edits.writers, isPart)
 	d = n.draftToSave()
 	n.endSavedDraft(&reply.Attr)
 	if denied := d.timesMissingFrom(&reply.Attr); denied != 0 && fs.shared {
@@ -165,26 +171,19 @@ func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 }
 
 // point has the cell point a file, which has some attributes, at the stored contents of its draft.
-func (fs *filesystem) point(n *node, attr *meta.Attr, content client.Content, closing *handle, isPart bool) (*meta.Reply, error) {
+func (fs *filesystem) point(n *node, attr *meta.Attr, content client.Content, closing *handle, flag meta.Flags) (*meta.Reply, error) {
 	d := n.draftToSave()
 	save := fs.through
 	if d.handle == closing && fs.mayCloseEarly(closing) {
 		save = fs.saveAndClose
 	}
 	request := meta.Request{
-		Op: meta.OpSetAttr, Set: meta.SetContent | meta.SetMtime | d.keep, IfVersion: attr.Version, As: d.author,
+		Op: meta.OpSetAttr, Flags: flag, Set: meta.SetContent | meta.SetMtime | d.keep, IfVersion: attr.Version, As: d.author,
 		Size: content.Size, Digest: content.Digest, Value: content.Locator, Mode: attr.Mode, Mtime: d.mtime, Atime: d.atime,
 	}
-	if isPart {
-		request.Flags |= meta.Abandon
-	}
 	reply, err := save(d.handle, request)
-	if errors.Is(err, meta.Invalid) && isPart { // rules 5 lack the flag
-		request.Flags &^= meta.Abandon
-		reply, err = save(d.handle, request)
-	}
-	// The author may not be the owner, or no longer. Only the owner may give the mode, and under rules 5 a time.
-	for _, denied := range []meta.Set{meta.SetMode, meta.SetAtime, meta.SetMtime} {
+	// The author may not be the owner, or no longer. Only the owner may give the mode or the atime.
+	for _, denied := range []meta.Set{meta.SetMode, meta.SetAtime} {
 		if errors.Is(err, meta.NotPermitted) && request.Set&denied != 0 {
 			request.Set &^= denied
 			reply, err = save(d.handle, request)
