@@ -38,3 +38,11 @@ What remains is shown by `mount.TestAMountsRootIsNotStaleWhileTheFirstCellIsDown
 ## Attacked again
 
 With the first cell paused, over 30 commands were run in the second, beside those of 0.5.0. None newly needed the first cell. A mount started and saved a file.
+
+## The third fix
+
+The stand-in shows the present as its times, the size 0 and one link, which programs take for "not counted". The last times that the first cell showed would hide a change that it confirmed to somebody else just before it went down.
+
+Test: `TestTheRootShowsThePresentWhileTheFirstCellIsDown`. 
+The claim above, that Linux asks alike for a `stat` and for its check of a path, [proved wrong](../limits-attacked.md). But programs in the volumes that are well stat the root too, so a refusal would still break them.
+Only the first cell has the true times, as the known test `TestAMountsRootHasItsTrueTimesWhileTheFirstCellIsDown` shows.
