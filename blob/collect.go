@@ -545,15 +545,18 @@ func (k *collector) reprieve(ctx context.Context) error {
 }
 
 // eachEntry visits all in the tree that are not too deep to be listed, until a visit fails. It calls tooDeep for each directory that is.
+// It fails if one may have moved out of its way. Only rules 7 cannot tell that from a busy tree, which must not stop every sweep.
 func eachEntry(ctx context.Context, c *client.Client, visit func(*walk.Entry) error, tooDeep func()) error {
-	w := walk.Walker{Bulk: c.Bulk(), Visit: visit, Leave: func(dir *walk.Entry, failure error) error {
+	w := walk.Whole{Walker: walk.Walker{Bulk: c.Bulk(), Visit: visit}, Begin: func(*walk.Entry) error { return nil }, IgnoresPaths: true}
+	w.Leave = func(dir *walk.Entry, failure error) error {
 		if errors.Is(failure, meta.Loop) {
 			tooDeep()
 		}
-		if errors.Is(failure, meta.NotFound) || errors.Is(failure, meta.Loop) {
+		if errors.Is(failure, meta.NotFound) || errors.Is(failure, meta.Loop) || errors.Is(failure, walk.ErrOldRules) {
 			return nil
 		}
 		return dir.About(failure)
-	}}
+	}
+	w.Changed = w.Leave
 	return w.Walk(ctx, &walk.Entry{Name: "/", Attr: meta.Attr{Inode: meta.Root, Type: meta.TypeDirectory}})
 }

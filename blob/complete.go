@@ -92,7 +92,7 @@ func (in *inspection) checkFiles(ctx context.Context, each func(ctx context.Cont
 	return cmp.Or(group.Wait(), err)
 }
 
-// checkTree misses the files that are too deep, have no name or are being moved.
+// checkTree misses the files that are too deep or have no name.
 func (in *inspection) checkTree(ctx context.Context) error {
 	return in.checkFiles(ctx, func(ctx context.Context, visit func(*meta.Attr, string)) error {
 		return eachEntry(ctx, in.client, func(e *walk.Entry) error {

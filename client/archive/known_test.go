@@ -4,7 +4,6 @@ package archive
 
 import (
 	"fmt"
-	"sync/atomic"
 	"testing"
 
 	"ledgerline/client"
@@ -23,16 +22,5 @@ func TestAUsersFalseLocatorCountsAsNoLoss(t *testing.T) {
 	r.become(gatewaytest.Admin)
 	if found, _, _ := r.verify(Verification{}, "/"); found != nil {
 		t.Errorf("nothing was lost, but verify finds %q", found)
-	}
-}
-
-func TestAWalkNoticesAFileThatDodgesBesideRemovals(t *testing.T) {
-	var removed atomic.Int64
-	r := newRigWithPages(t, func(r *rig, isFirstPage bool) {
-		r.dodge(isFirstPage)
-		r.slipIn(meta.Request{Op: meta.OpUnlink, Path: pageFiller(int(removed.Add(1)))})
-	})
-	if r.find("/t", Query{}, "name", "[az]") == nil && len(r.failures) == 0 {
-		t.Error("a file was missed in silence")
 	}
 }

@@ -304,3 +304,14 @@ func TestEndlessRemovalsAndTemporaryFilesFailNoWalk(t *testing.T) {
 		})
 	}
 }
+
+func TestAWalkNoticesAFileThatDodgesBesideRemovals(t *testing.T) {
+	var removed atomic.Int64
+	r := newRigWithPages(t, func(r *rig, isFirstPage bool) {
+		r.dodge(isFirstPage)
+		r.slipIn(meta.Request{Op: meta.OpUnlink, Path: pageFiller(int(removed.Add(1)))})
+	})
+	if r.find("/t", Query{}, "name", "[az]") == nil && len(r.failures) == 0 {
+		t.Error("a file was missed in silence")
+	}
+}

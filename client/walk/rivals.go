@@ -1,5 +1,11 @@
 package walk
 
+import (
+	"slices"
+
+	"ledgerline/meta"
+)
+
 // This file is about an entry that makes way for another, as in "mv report report.old; mv draft report".
 // Both are in the tree all the time, and a walk may meet both at one path.
 
@@ -28,6 +34,9 @@ func (r *wholeRun) noteSuccessor(e *Entry) {
 		return
 	}
 	r.undone[visit{e.former, e.pathHash}] = true
+	if !r.isNewlyMade(e.former) {
+		r.strays = strays{} // it was passed over as met
+	}
 	if dir := r.movedTo[e.former]; dir != 0 {
 		r.versions[dir], r.hasUndone = wholly, true
 	}
@@ -38,7 +47,37 @@ func (r *wholeRun) hasDisplaced(e *Entry) bool {
 	return e.Return == Replaced && (r.movedTo[e.former] != 0 || r.hasDisplaced(e.Parent))
 }
 
+// locateFormers adds to movedTo the forerunners that are still in the tree, though no listing has shown them there.
+func (r *wholeRun) locateFormers() error {
+	var formers, dirs []uint64
+	for _, e := range r.successors {
+		formers = append(formers, e.former)
+	}
+	attrs, err := r.statAll(formers)
+	if err != nil {
+		return err
+	}
+	attrs = slices.DeleteFunc(attrs, func(a *meta.Attr) bool { return a == nil || a.Nlink == 0 })
+	for _, a := range attrs {
+		dirs = append(dirs, a.Parent)
+	}
+	above, err := r.climb(dirs)
+	if err != nil {
+		return err
+	}
+	for _, a := range attrs {
+		if above.sideOf(a.Parent) != outside {
+			r.movedTo[a.Inode] = a.Parent
+		}
+	}
+	return nil
+}
+
 func (r *wholeRun) tellOfDisplaced() error {
+	err := r.locateFormers()
+	if err != nil {
+		return r.top.About(err)
+	}
 	for _, e := range r.successors {
 		if !r.hasDisplaced(e) {
 			continue

@@ -1,20 +1,15 @@
 package walk
 
 import (
-	"bufio"
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"hash/maphash"
 	"io"
-	"os"
 
 	"ledgerline/meta"
 )
 
 const (
-	// trailBytes is how much of a trail is kept in memory.
-	trailBytes = 1 << 20
 	// markBytes is the length of a mark, and listedBytes what that of a listed directory adds before its name.
 	markBytes   = 1 + 2 + 8 + 8
 	listedBytes = 8 + 2
@@ -29,15 +24,10 @@ const (
 	passedDirectory
 )
 
-// trail remembers what a walk has met, in its order. Most of a long one lies in a temporary file that has no name.
+// trail remembers what a walk has met, in its order.
 type trail struct {
+	spool
 	seed maphash.Seed
-	file *os.File
-	// stored is the length of the part in the file, and recent is the rest.
-	stored int64
-	recent []byte
-	// isInMemory says that the file could not be made or written, which is no reason to fail.
-	isInMemory bool
 }
 
 // mark is an entry as a trail has it.
@@ -81,39 +71,12 @@ func (t *trail) add(e *Entry, level int) {
 		b = append(b, e.Name...)
 	}
 	t.recent = b
-	if len(t.recent) >= trailBytes && !t.isInMemory {
-		t.isInMemory = t.store() != nil
-	}
-}
-
-func (t *trail) store() (err error) {
-	if t.file == nil {
-		t.file, err = os.CreateTemp("", "ledgerline-walk-")
-		if err != nil {
-			return err
-		}
-		_ = os.Remove(t.file.Name()) // it serves as well with a name
-	}
-	_, err = t.file.Write(t.recent)
-	if err == nil {
-		t.stored += int64(len(t.recent))
-		t.recent = t.recent[:0]
-	}
-	return err
-}
-
-func (t *trail) close() {
-	if t.file != nil {
-		t.file.Close()
-	}
+	t.spill()
 }
 
 // each goes through the marks of a walk from top.
 func (t *trail) each(top *Entry, do func(mark)) error {
-	var all io.Reader = bytes.NewReader(t.recent)
-	if t.file != nil {
-		all = bufio.NewReader(io.MultiReader(io.NewSectionReader(t.file, 0, t.stored), all))
-	}
+	all := t.from(0)
 	var err error
 	var buffer []byte
 	next := func(length int) []byte {

@@ -14,7 +14,7 @@ func TestALongTrailIsKeptWithOrWithoutAFile(t *testing.T) {
 		var long trail
 		top := &Entry{Name: "/top", Attr: meta.Attr{Type: meta.TypeDirectory}}
 		long.add(top, 0)
-		const count = 3 * trailBytes / (2*markBytes + listedBytes)
+		const count = 3 * spoolBytes / (2*markBytes + listedBytes)
 		for i := range uint64(count) {
 			long.add(top.Child(fmt.Sprint(i), &top.Attr), 1)
 			long.add(&Entry{Attr: meta.Attr{Inode: i}}, 2)
@@ -25,7 +25,7 @@ func TestALongTrailIsKeptWithOrWithoutAFile(t *testing.T) {
 				files++
 			}
 		})
-		if err != nil || files != count || hasFile != (len(long.recent) < trailBytes) {
+		if err != nil || files != count || hasFile != (len(long.recent) < spoolBytes) {
 			t.Errorf("in %s it gave %d files of %d, and held %d bytes: %v", folder, files, count, len(long.recent), err)
 		}
 		long.close()

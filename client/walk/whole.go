@@ -15,12 +15,8 @@ import (
 	"ledgerline/meta"
 )
 
-const (
-	// enoughReturns is how often a walk goes back to directories that keep changing.
-	enoughReturns = 8
-	// maxReturns is how often it does if they have more entries than it has seen. A temporary file can make one return look so, but hardly so many.
-	maxReturns = 32
-)
+// maxReturns is how often a walk goes back for entries that keep out of its way.
+const maxReturns = 32
 
 // ErrChanged says that entries have moved in a way that going back cannot make up for.
 var ErrChanged = errors.New("the tree changed while it was read")
@@ -29,7 +25,6 @@ var (
 	// ErrMetTwice is an ErrChanged by which nothing was missed.
 	ErrMetTwice  = fmt.Errorf("%w: an entry has moved to or from here, and was met twice; run the command again", ErrChanged)
 	errMoved     = fmt.Errorf("%w: this directory has moved and gained entries; run the command again", ErrChanged)
-	errUnseen    = fmt.Errorf("%w: this directory keeps having entries that no listing shows; run the command again", ErrChanged)
 	errUnsettled = fmt.Errorf("%w: entries keep moving here, so some may have been missed; run the command again", ErrChanged)
 )
 
@@ -64,6 +59,8 @@ type Whole struct {
 	Displaced func(successor *Entry) error
 	// Overwrites says that the visit of a Replaced file undoes that of its forerunner, which is visited again if it is still in the tree.
 	Overwrites bool
+	// IgnoresPaths is for a caller who wants only inodes. It may meet one twice, or by a path that a directory has left.
+	IgnoresPaths bool
 }
 
 // wholeRun is one walk of a Whole.
@@ -73,6 +70,10 @@ type wholeRun struct {
 	top   *Entry
 	trail trail
 	rivals
+	follower *follower
+	strays   strays
+	// skipped has the directories that the caller has kept the walk out of.
+	skipped map[uint64]bool
 	// returns counts the passes after the first.
 	returns int
 	// hasVisited says that the trail has grown since it was last searched for repeats.
@@ -92,23 +93,28 @@ type wholeRun struct {
 	versions map[uint64]uint64
 	// failed has the directories that the caller has been told of.
 	failed map[uint64]error
-	census census
 }
 
-// Walk visits all that is beneath top, and then lists again each directory that has changed, until none has. What is new
+// Walk visits all that is beneath top, and then lists again each directory that has changed. What is new
 // there is visited in a further pass, which also goes through the directories that lead to it.
 //
-// Where writers never pause, it ends after enoughReturns, with the first return whose census lacks nothing.
-// It fails if there is none, or if that still finds an entry that is not newly made.
+// It ends once no directory has changed, or no older inode that it has not met has arrived in the tree (strays.go).
+// It fails if neither is so after maxReturns.
 func (w *Whole) Walk(ctx context.Context, top *Entry) (err error) {
 	r := &wholeRun{Whole: w, ctx: ctx, top: top, horizon: map[int]uint64{}, versions: map[uint64]uint64{}, failed: map[uint64]error{}}
 	r.aboveNew = map[uint64]*Entry{}
+	r.skipped = map[uint64]bool{}
 	r.movedTo, r.undone = map[uint64]uint64{}, map[visit]bool{}
 	r.trail.seed = maphash.MakeSeed()
 	defer r.trail.close()
 	if !top.IsDir() || top.Skip {
 		return w.Begin(top)
 	}
+	r.follower, err = follow(ctx, w.Bulk.Client(), top)
+	if err != nil {
+		return top.About(err)
+	}
+	defer r.follower.stop()
 	if top.Attr.Inode == meta.Root {
 		r.versions[meta.Root], err = top.PresentVersion(ctx, w.Bulk)
 	}
@@ -119,22 +125,14 @@ func (w *Whole) Walk(ctx context.Context, top *Entry) (err error) {
 	if err == nil && top.Attr.Inode == meta.Root {
 		err = top.About(r.widenHorizonByRoots())
 	}
-	for isSettled := false; err == nil && !isSettled && !r.isLastReturn(); {
+	for isOver := false; err == nil && !isOver; {
 		r.returns++
-		r.census = r.census.next()
-		isSettled, err = r.goBack()
-	}
-	if err == nil && r.census.unseen > 0 {
-		err = r.tell(r.census.short, errUnseen)
+		isOver, err = r.goBack()
 	}
 	if err != nil {
 		return err
 	}
 	return r.tellOfDisplaced()
-}
-
-func (r *wholeRun) isLastReturn() bool {
-	return r.returns == maxReturns || r.returns >= enoughReturns && r.census.unseen <= 0
 }
 
 func (r *wholeRun) pass(top *Entry) error {
@@ -174,6 +172,9 @@ func (r *wholeRun) note(e *Entry) {
 	if e.Return == Replaced {
 		r.noteSuccessor(e)
 	}
+	if e.IsDir() && e.Skip {
+		r.skipped[e.Attr.Inode] = true
+	}
 	if !r.isPassing(e) {
 		r.trail.add(e, e.Depth-r.top.Depth)
 	}
@@ -195,8 +196,16 @@ func (r *wholeRun) widenHorizonByRoots() error {
 	return err
 }
 
-func (r *wholeRun) isNewlyMade(e *Entry) bool {
-	return e.Attr.Inode&meta.MaxNumber > r.horizon[meta.CellOf(e.Attr.Inode)]
+func (r *wholeRun) isNewlyMade(inode uint64) bool {
+	return inode&meta.MaxNumber > r.horizon[meta.CellOf(inode)]
+}
+
+// isGivenUp reports whether the caller has been told that a directory may lack entries.
+func (r *wholeRun) isGivenUp(dir uint64) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	failure := r.failed[dir]
+	return failure != nil && !errors.Is(failure, ErrMetTwice)
 }
 
 // tell reports each failure of a directory once. One that has been removed was empty by then.
@@ -216,14 +225,34 @@ func (r *wholeRun) tell(dir *Entry, failure error) error {
 	return r.Changed(dir, failure)
 }
 
-func (r *wholeRun) goBack() (isSettled bool, err error) {
+// isWhole reports whether the walk can have missed nothing. The first return is always made, since the horizon needs it.
+func (r *wholeRun) isWhole(changed map[uint64]*Entry) (bool, error) {
+	switch {
+	case r.hasUndone:
+		return false, nil
+	case len(changed) == 0 && len(r.aboveNew) == 0:
+		return true, nil
+	case r.returns == 1:
+		return false, nil
+	}
+	hasStrays, err := r.hasStrays()
+	return !hasStrays, r.top.About(err)
+}
+
+func (r *wholeRun) goBack() (isOver bool, err error) {
 	changed, err := r.changedDirectories()
-	if err == nil && r.hasVisited && (len(changed) > 0 || r.returns > 1) {
+	if err == nil && r.hasVisited && !r.IgnoresPaths && (len(changed) > 0 || r.returns > 1) {
 		err = r.tellOfRepeats()
 	}
 	r.hasVisited = false
-	if err != nil || len(changed) == 0 && !r.hasUndone {
+	if err == nil {
+		isOver, err = r.isWhole(changed)
+	}
+	if err != nil || isOver {
 		return true, err
+	}
+	if r.returns > maxReturns {
+		return true, r.tell(r.top, cmp.Or(r.follower.lacking(), errUnsettled))
 	}
 	r.hasUndone = false
 	arrivals, err := r.arrivalsIn(changed)
@@ -255,9 +284,6 @@ func (r *wholeRun) choose(top *Entry, ways map[*Entry]*Entry, e *Entry) error {
 	default:
 		return err
 	}
-	if r.isLastReturn() {
-		return errUnsettled
-	}
 	return nil
 }
 
@@ -280,7 +306,11 @@ func (r *wholeRun) wayTo(top *Entry, ways map[*Entry]*Entry, dir *Entry) (*Entry
 	}
 	var way *Entry
 	if in.gathered != nil {
-		way = in.gathered.entries[dir.Name]
+		way = in.gathered.entries[named{dir.Name, dir.Attr.Inode}]
+	}
+	if way == nil && r.IgnoresPaths {
+		way = in.Child(dir.Name, &dir.Attr)
+		way.Return = OnTheWay
 	}
 	if way == nil {
 		reply, err := r.Bulk.Do(r.ctx, &meta.Request{Op: meta.OpStat, At: in.Attr.Inode, Path: dir.Name, Flags: dir.Weight()})
@@ -306,13 +336,12 @@ func (r *wholeRun) changedDirectories() (map[uint64]*Entry, error) {
 	changed := map[uint64]*Entry{}
 	stats, ctx := errgroup.WithContext(r.ctx)
 	stats.SetLimit(4 * entriesAtOnce)
-	listed, failed := maps.Clone(r.versions), maps.Clone(r.failed)
+	listed := maps.Clone(r.versions)
 	if r.hasDropped {
 		listed, r.hasDropped = nil, false
 	}
 	err := r.trail.each(r.top, func(m mark) {
-		isGivenUp := failed[m.inode] != nil && !errors.Is(failed[m.inode], ErrMetTwice)
-		if m.kind != listedDirectory || isGivenUp || ctx.Err() != nil {
+		if m.kind != listedDirectory || r.isGivenUp(m.inode) || ctx.Err() != nil {
 			return
 		}
 		m.dir.Attr.Version = cmp.Or(listed[m.inode], m.dir.Attr.Version)
@@ -336,7 +365,12 @@ func (r *wholeRun) changedDirectories() (map[uint64]*Entry, error) {
 
 // tellOfRepeats finds what has left a directory for one that was listed later. That one may still come first in the trail.
 func (r *wholeRun) tellOfRepeats() error {
+	sinces := r.follower.sinces()
 	counts := func(m mark) bool {
+		since := sinces[meta.CellOf(m.inode)]
+		if m.kind == onlyName && since != 0 && m.inode&meta.MaxNumber >= since {
+			return false // a file that was made meanwhile is as well two files, one after the other
+		}
 		return m.in != nil && m.kind != oneOfLinks && m.kind != passedDirectory && !r.undone[visit{m.inode, m.path}]
 	}
 	// met has the inodes that may have left a directory.

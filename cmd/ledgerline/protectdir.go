@@ -16,7 +16,7 @@ var errNoOwnRetention = advised{fmt.Errorf("%w: a vault and the directories in i
 
 // checkLeavesNoneFree fails if a lock on a directory alone would not cover some file that is beneath it now.
 func (p *protector) checkLeavesNoneFree(dir *walk.Entry) error {
-	w := walk.Walker{Bulk: p.bulk, Ahead: readAhead}
+	w := walk.Whole{Walker: walk.Walker{Bulk: p.bulk, Ahead: readAhead}, Begin: func(*walk.Entry) error { return nil }, IgnoresPaths: true}
 	w.Prepare = func(ctx context.Context, page *walk.Page) error {
 		return page.Each(func(e *walk.Entry) error { return p.skipIfCovered(ctx, e) })
 	}
@@ -33,6 +33,7 @@ func (p *protector) checkLeavesNoneFree(dir *walk.Entry) error {
 		}
 		return advised{fmt.Errorf("%w: %s cannot be listed, so its files may be left free; add -r to lock them too, or --directory-only", failure, printable(e.Path()))}
 	}
+	w.Changed = w.Leave
 	err := p.skipIfCovered(p.ctx, dir)
 	if err != nil || dir.Skip {
 		return err

@@ -18,20 +18,29 @@ const maxGathered = defaultAhead
 
 // gathered is what a pass on the way back visits in one directory.
 type gathered struct {
-	entries map[string]*Entry
+	entries map[named]*Entry
 	failure error
+}
+
+// named tells apart the entries of one directory that have had one name in turn.
+type named struct {
+	name  string
+	inode uint64
 }
 
 func (e *Entry) adopt(child *Entry) {
 	if e.gathered == nil || e.gathered.entries == nil {
-		e.gathered = &gathered{entries: map[string]*Entry{}}
+		e.gathered = &gathered{entries: map[named]*Entry{}}
 	}
-	child.Parent, e.gathered.entries[child.Name] = e, child
+	child.Parent = e
+	e.gathered.entries[named{child.Name, child.Attr.Inode}] = child
 }
 
 func (r *wholeRun) listGathered(ctx context.Context, dir *Entry, after string) (entries []*Entry, last string, err error) {
 	if g := dir.gathered; g != nil {
-		return slices.SortedFunc(maps.Values(g.entries), func(a, b *Entry) int { return cmp.Compare(a.Name, b.Name) }), "", g.failure
+		// A directory that is OnTheWay comes before what has taken its name.
+		inOrder := func(a, b *Entry) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(b.Return, a.Return)) }
+		return slices.SortedFunc(maps.Values(g.entries), inOrder), "", g.failure
 	}
 	reply, err := r.listAfter(ctx, dir, after)
 	if err != nil {
@@ -55,6 +64,7 @@ func (r *wholeRun) arrivalsIn(changed map[uint64]*Entry) ([]*Entry, error) {
 			changed[inode] = dir
 		}
 	}
+	clear(r.aboveNew)
 	arrivals, err := r.unmetIn(slices.Collect(maps.Values(changed)))
 	room := uint64(maxGathered)
 	for level := arrivals; err == nil && len(level) > 0; {
@@ -74,8 +84,9 @@ func (r *wholeRun) arrivalsIn(changed map[uint64]*Entry) ([]*Entry, error) {
 }
 
 // prune reports whether an arrival is left out, since all of it is newly made.
+// Without the cells' arrivals, only its version would show what moves into a new directory, so that goes into the trail.
 func (r *wholeRun) prune(e *Entry) bool {
-	if r.hasOlder(e) {
+	if r.hasOlder(e) || e.IsDir() && r.follower.lacking() != nil {
 		return false
 	}
 	if e.IsDir() {
@@ -87,9 +98,9 @@ func (r *wholeRun) prune(e *Entry) bool {
 // hasOlder reports whether an entry, or any beneath it, may have been in the tree all along.
 func (r *wholeRun) hasOlder(e *Entry) bool {
 	if e.gathered == nil {
-		return e.IsDir() || !r.isNewlyMade(e)
+		return e.IsDir() || !r.isNewlyMade(e.Attr.Inode)
 	}
-	return !r.isNewlyMade(e) || slices.ContainsFunc(slices.Collect(maps.Values(e.gathered.entries)), r.hasOlder)
+	return !r.isNewlyMade(e.Attr.Inode) || slices.ContainsFunc(slices.Collect(maps.Values(e.gathered.entries)), r.hasOlder)
 }
 
 func (r *wholeRun) unmetIn(dirs []*Entry) ([]*Entry, error) {
@@ -119,7 +130,7 @@ func (r *wholeRun) stampedIn(dir *Entry) (stamped []*Entry, err error) {
 	if dir.Return != 0 || dir.Attr.Inode == meta.Root {
 		since = 0
 	}
-	err = r.relist(dir, func(name string, attr *meta.Attr) {
+	err = r.listAll(dir, func(name string, attr *meta.Attr) {
 		if attr.Version > since {
 			stamped = append(stamped, dir.Child(name, attr))
 		}
