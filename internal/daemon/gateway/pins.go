@@ -9,7 +9,7 @@ import (
 )
 
 // pinning holds back the answer to a write that changes a lock, until the paths of all the file's links
-// have followed. Each takes a request of its own (spec/SPEC.md §17). It belongs to the actor.
+// have followed. If its reach is too wide, each takes a request of its own (spec/SPEC.md §17). It belongs to the actor.
 //
 // Unlike other follow-ups it starts after the write has had an effect, so it never ends with a refusal.
 type pinning struct {
@@ -116,15 +116,12 @@ func (p *pinning) pinHeld() {
 
 // unpin repeats an Unhold, as its caller, until the hold itself goes. The file is named by its
 // number, since its path can move once that is unpinned. The cursor keeps a later hold safe.
-// Where the rules allow it, the steps share the write's ID, so that a retry gets the last one's reply.
+// The steps share the write's ID, so that a retry gets the last one's reply.
 func (p *pinning) unpin(file *meta.Attr, cursor uint64) {
 	w := &p.write
 	p.request = meta.Request{
-		Op: meta.OpUnhold, Flags: w.Flags & meta.Override, Name: w.Name, As: w.As,
+		Op: meta.OpUnhold, Flags: w.Flags & meta.Override, Name: w.Name, As: w.As, Session: w.Session, ID: w.ID,
 		At: file.Inode, HintAt: file.Parent, HintName: w.HintName, Cursor: cursor,
-	}
-	if p.who.gateway.followsRules7.Load() {
-		p.request.Session, p.request.ID = w.Session, w.ID
 	}
 	if w.Path != "" {
 		p.request.HintName = path.Base(w.Path)
