@@ -15,8 +15,12 @@ import (
 	"ledgerline/meta"
 )
 
-// maxReturns is how often a walk goes back for entries that keep out of its way.
-const maxReturns = 32
+const (
+	// maxReturns is how often a walk goes back for entries that keep out of its way.
+	maxReturns = 32
+	// maxBlindReturns is how often it does without the cells' arrivals, when it can only hope for a pause.
+	maxBlindReturns = 8
+)
 
 // ErrChanged says that entries have moved in a way that going back cannot make up for.
 var ErrChanged = errors.New("the tree changed while it was read")
@@ -251,8 +255,9 @@ func (r *wholeRun) goBack() (isOver bool, err error) {
 	if err != nil || isOver {
 		return true, err
 	}
-	if r.returns > maxReturns {
-		return true, r.tell(r.top, cmp.Or(r.follower.lacking(), errUnsettled))
+	gap := r.follower.lacking()
+	if r.returns > maxReturns || gap != nil && r.returns > maxBlindReturns {
+		return true, r.tell(r.top, cmp.Or(gap, errUnsettled))
 	}
 	r.hasUndone = false
 	arrivals, err := r.arrivalsIn(changed)

@@ -241,7 +241,6 @@ func newTrial(t *testing.T, rules meta.Rules, seed uint64) *trial {
 		case 0, 2:
 			delete(w.paths, volume)
 			w.tree = w.make(volume+"/tree", true)
-			w.paths[w.tree].hasLeft = false
 			w.away = w.make(volume+"/away", true)
 			r.top = w.tree
 		case 1:

@@ -158,6 +158,23 @@ func TestALockOnADirectoryThatLeavesFilesFreeIsRefused(t *testing.T) {
 	}
 }
 
+func TestALockOnADirectoryAloneNoticesAFreeFileThatMoves(t *testing.T) {
+	cell, _, s := startWithSession(t)
+	must(s.Mkdir(t.Context(), "/case", 0o755))
+	sub := must(s.Mkdir(t.Context(), "/case/sub", 0o755))
+	must(s.Create(t.Context(), "/case/sub/deed", 0o644, client.Content{}))
+	cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		if calls[0].Op == meta.OpList && calls[0].At == sub.Inode {
+			cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpRename, Path: "/case/sub/deed", ToPath: "/case/deed"}})
+		}
+		return gatewaytest.Answered
+	})
+	err := runLine(t, io.Discard, "hold c9 /case")
+	if !errors.Is(err, meta.IsDirectory) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestOnlyAHoldOnADirectoryCoversVaults(t *testing.T) {
 	_, _, s := startWithSession(t)
 	ctx := t.Context()
