@@ -186,6 +186,49 @@ func (w *world) dodger(requests int) func(*meta.Call) {
 	}
 }
 
+// lodger dodges for a number of requests, and then only between two new directories, so that no older one changes any more.
+func (w *world) lodger(requests int) func(*meta.Call) {
+	from := w.pick(func(p string, f *file) bool { return !f.isDir && isWithin(p, w.tree) })
+	return func(next *meta.Call) {
+		requests--
+		dir := path.Dir(from)
+		to := from
+		switch {
+		case requests >= 0:
+			to = w.nameIn(w.make(w.make(w.nameIn(w.tree), true)+"/inner", true))
+		case next.Op == meta.OpList && path.Base(dir) == "inner":
+			to = w.nameIn(path.Dir(dir))
+		case next.Op == meta.OpList:
+			to = w.nameIn(dir + "/inner")
+		}
+		w.rename(from, to, 0)
+		from = to
+	}
+}
+
+// stowaway has an older directory dodge for a number of requests, and then a file from beneath it.
+func (w *world) stowaway(requests int) func(*meta.Call) {
+	file := w.pick(func(p string, f *file) bool {
+		return !f.isDir && isWithin(p, w.tree) && strings.Count(p[len(w.tree):], "/") > 2
+	})
+	if file == "" {
+		return w.shuffle
+	}
+	from := path.Dir(file)
+	return func(*meta.Call) {
+		requests--
+		if requests == 0 {
+			from = path.Join(from, path.Base(file))
+		}
+		to := w.nameIn(w.make(w.nameIn(w.tree), true))
+		w.rename(from, to, 0)
+		if w.paths[path.Dir(from)].inode == 0 {
+			w.remove(path.Dir(from))
+		}
+		from = to
+	}
+}
+
 const partial = ".partial"
 
 // work is what writers do who leave the tree's older entries where they are, while anything goes on beside it.
@@ -331,6 +374,8 @@ func TestAWalkThatSucceedsHasMetAllThatStayedInTheTree(t *testing.T) {
 	for name, writer := range map[string]func(*world) func(*meta.Call){
 		"random moves": func(w *world) func(*meta.Call) { return times(1+w.random.IntN(4), w.shuffle) },
 		"a dodger":     func(w *world) func(*meta.Call) { return w.dodger(w.random.IntN(60)) },
+		"a lodger":     func(w *world) func(*meta.Call) { return w.lodger(1 + w.random.IntN(30)) },
+		"a stowaway":   func(w *world) func(*meta.Call) { return w.stowaway(1 + w.random.IntN(40)) },
 		"a dodger beside writers": func(w *world) func(*meta.Call) {
 			dodge := w.dodger(w.random.IntN(120))
 			return func(next *meta.Call) {

@@ -14,8 +14,9 @@ If `put` renames its partial file during a walk's last return, that counts as an
 
 ## Fix
 
-None was tried. The walk could go on while a return finds such entries, as it does for its census.
+A walk no longer fails for what its last return finds. It goes on until [the arrivals](../going-back.md#the-arrivals) show that it has missed nothing.
 
 ## Test
 
-The known script `SB3-deposits-fail-the-walks-beside-them`.
+`walk.TestWritersWhoMoveNothingOlderFailNoWalk`, of whose 48 seeds six failed before. It replaces a script that ran `du` beside the four loops for 25 s.
+On a real cell that had no failure in 203 walks, and one in 130 with the former program.
