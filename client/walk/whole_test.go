@@ -375,7 +375,7 @@ func TestAWalkThatSucceedsHasMetAllThatStayedInTheTree(t *testing.T) {
 		"random moves": func(w *world) func(*meta.Call) { return times(1+w.random.IntN(4), w.shuffle) },
 		"a dodger":     func(w *world) func(*meta.Call) { return w.dodger(w.random.IntN(60)) },
 		"a lodger":     func(w *world) func(*meta.Call) { return w.lodger(1 + w.random.IntN(30)) },
-		"a stowaway":   func(w *world) func(*meta.Call) { return w.stowaway(1 + w.random.IntN(40)) },
+		"a stowaway":   func(w *world) func(*meta.Call) { return w.stowaway(1 + w.random.IntN(120)) },
 		"a dodger beside writers": func(w *world) func(*meta.Call) {
 			dodge := w.dodger(w.random.IntN(120))
 			return func(next *meta.Call) {
