@@ -91,3 +91,8 @@ So at that load the clock must be slow by over 54% of the time for which the old
 | Look at the socket before each cached answer. | The recall may not have been sent again yet, and an empty socket proves nothing. |
 | Let writes wait until every holder has answered. | That ends it, and lets one dead client stop a directory for good. |
 | Ask the cell at each use. | That is to do without the cache. For a lease it does not even help, since the pause can come between the answer and the act. Only a fence does. |
+
+## Why J36's correction was not built
+
+To move a caller's offset during its `fsync`, the mount would take a copy of its descriptor, which needs the right to trace it, and would race with its other threads. The offset would still be wrong between the write and the `fsync`,
+and for good in a program that never syncs. So no program could rely on it, and the rule for users would be the same as today: append under a lock if you need the offset.

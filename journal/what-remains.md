@@ -28,3 +28,4 @@ and [PROMISES.md](../docs/concepts/PROMISES.md) has the limits that are accepted
 | The differential test | 100 million operations passed, but only 8 million under the race detector. One process runs out of 32 GB after about 140 seeds, so use `SHARDS`. Stopped machines of two variants outlast a collection, but [do not leak](bugs/J102-stopped-machines.md). | A limit on the test's memory, as an executor has. |
 | Tests inside the variants | Their changes have had no second reader. The tables variant's power-cut test now replays from the oldest mark. | |
 | After an import | Old contents are collected only with `--accept-loss`. | |
+| Nothing schedules `verify` or `collect` | [No node may hold their keys](risky-defaults.md#nothing-schedules-verify-or-collect). | Timers in the package, and a `status` that says when either is overdue. |

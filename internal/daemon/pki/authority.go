@@ -82,7 +82,11 @@ func (a *Authority) IssueNode(n Node, hosts ...string) (*Credentials, error) {
 }
 
 func (a *Authority) nodeTemplate(n Node, hosts []string) *x509.Certificate {
-	template := leaf(n.ID, n.uri(), x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth)
+	template := leaf(n.ID, n.uri(), x509.ExtKeyUsageClientAuth)
+	if n.Kind == gatewayRole {
+		// Links go by the role and ignore this. Other TLS libraries check it even when they are told to skip the host.
+		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+	}
 	template.Subject.Locality = a.marks
 	for _, host := range hosts {
 		if ip := net.ParseIP(host); ip != nil {

@@ -2,6 +2,7 @@ package pki
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"net"
 	"path/filepath"
@@ -87,4 +88,18 @@ func handshake(dialer, server *tls.Config) error {
 	served := make(chan error)
 	go func() { served <- tls.Server(far, server).Handshake() }()
 	return errors.Join(tls.Client(near, dialer).Handshake(), <-served)
+}
+
+// This is how a TLS library verifies a server when it has been told not to check the host.
+func TestOnlyAGatewayPassesForAServer(t *testing.T) {
+	authority := must(NewAuthority())
+	roots := x509.NewCertPool()
+	roots.AddCert(authority.Trust().Authorities[0])
+	for _, kind := range []string{"gateway", "executor", "monitor", "warden"} {
+		node := must(authority.IssueNode(Node{Cell: "cell-0", ID: "n1", Kind: kind, Incarnation: 1}))
+		_, err := node.Certificate.Verify(x509.VerifyOptions{Roots: roots})
+		if (err == nil) != (kind == "gateway") {
+			t.Errorf("verifying a %s as a server gave %v", kind, err)
+		}
+	}
 }
