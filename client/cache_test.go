@@ -272,3 +272,48 @@ func TestAnAdministratorsCacheAnswersNothingThatIsPushedTooDeep(t *testing.T) {
 		t.Errorf("the cache says %s, and the cell %s", got, want)
 	}
 }
+
+// After an outage the cell shows a later end once the first has passed, and no write recalls the lease for that.
+func TestACacheShowsNoEndOfAPeriodThatTheCellHasLeft(t *testing.T) {
+	cell := gatewaytest.Start(t, 1)
+	ctx := t.Context()
+	admin := join(t, cell, gatewaytest.Admin, ample)
+	cache := admin.client.Cache()
+	periods := map[string]time.Duration{"short": 3 * time.Second, "nearing": time.Minute + 3*time.Second, "long": time.Hour}
+	for vault, period := range periods {
+		must(admin.Mkdir(ctx, vault, 0o755))
+		must(admin.MakeVault(ctx, vault, meta.Compliance, period, time.Second))
+		must(admin.Create(ctx, vault+"/deed", 0o644, client.Content{}))
+	}
+	lastMade := time.Now()
+	cell.Outage(2 * time.Second)
+	gatewaytest.Eventually(t, "the later end has passed", func() bool {
+		must(cache.Stat(ctx, "nearing/deed"))
+		before := must(admin.client.Stat(ctx, "short/deed"))
+		cached := must(cache.Stat(ctx, "short/deed"))
+		after := must(admin.client.Stat(ctx, "short/deed"))
+		// The later end wavers a little, and gives way to the first again when it passes.
+		if cached.RetainUntil < min(before.RetainUntil, after.RetainUntil)-int64(time.Second) {
+			t.Fatalf("the cache shows the end %d, and the cell %d", cached.RetainUntil, after.RetainUntil)
+		}
+		return time.Since(lastMade) > 6*time.Second
+	})
+	hits := cache.Counts().Hits
+	must(cache.Stat(ctx, "nearing/deed"))
+	if cache.Counts().Hits != hits {
+		t.Error("a file stayed cached as its end came near")
+	}
+	warm(t, cache, "long/deed")
+}
+
+func TestACacheShowsNoLocatorThatIsNotWanted(t *testing.T) {
+	ctx := t.Context()
+	u := join(t, gatewaytest.Start(t, 1), gatewaytest.User, ample)
+	cache := u.client.Cache()
+	must(u.Create(ctx, "f", 0o644, client.Content{Size: 1, Locator: "tape:17"}))
+	warm(t, cache, "f")
+	reply := must(cache.Do(ctx, &meta.Request{Op: meta.OpStat, Flags: meta.NoLocator, Path: "f"}))
+	if reply.Attr.Locator != "" {
+		t.Errorf("the reply has the locator %q", reply.Attr.Locator)
+	}
+}

@@ -13,6 +13,8 @@ const (
 	maxCachedEntries = 1 << 18
 	// A smallDirectory is listed whole when one of its names is wanted.
 	smallDirectory = 256
+	// endMargin is how far this machine's clock may be behind the cell's before an end that the cell has left is shown.
+	endMargin = time.Minute
 )
 
 // directoryID has the cell, because each has a root of the same number.
@@ -77,7 +79,13 @@ func ownCopy(attr *meta.Attr) meta.Attr {
 }
 
 func (d *cachedDirectory) covers(attr *meta.Attr) bool {
-	return attr.Type != meta.TypeDirectory && attr.Nlink == 1 && (!d.inVault || attr.RetainMode != 0)
+	return attr.Type != meta.TypeDirectory && attr.Nlink == 1 && (!d.inVault || isFarFromItsEnd(attr))
+}
+
+// isFarFromItsEnd is for a file in a vault. When the end that it shows has passed, the cell may show
+// a later one without any write (spec/SPEC.md §11). A wrong clock never makes the cache show an end that is past by that clock.
+func isFarFromItsEnd(attr *meta.Attr) bool {
+	return attr.RetainMode != 0 && attr.RetainUntil > time.Now().Add(endMargin).UnixNano()
 }
 
 func (d *cachedDirectory) listedThrough() string {
@@ -91,6 +99,9 @@ func (d *cachedDirectory) isListed(name string) bool { return d.complete || name
 
 func (d *cachedDirectory) entry(name string) (e cachedEntry, known bool) {
 	e, known = d.entries[name]
+	if e.attr != nil && !d.covers(e.attr) {
+		e.attr = nil
+	}
 	return e, known || d.isListed(name)
 }
 

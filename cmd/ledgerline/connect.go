@@ -183,7 +183,7 @@ func (in *invocation) changed(path string) func(*meta.Attr, error) error {
 
 // overrideFlag adds --override, and returns the request flags that it stands for.
 func overrideFlag(cmd *cobra.Command) func() meta.Flags {
-	override := cmd.Flags().Bool("override", false, "as an administrator with uid 0, override governance retention")
+	override := cmd.Flags().Bool("override", false, "as an administrator with uid 0, override governance retention, or change any locked file's mode or group")
 	return func() meta.Flags {
 		if *override {
 			return meta.Override

@@ -31,3 +31,11 @@ The first argument above was right, and asked too much. A period that is too lon
 ## Test
 
 The conformance cases of §11 on a file's two ends. A script on the real programs, with an outage of 42 s in a period of 40, failed under rules 7 and passes under rules 8.
+
+## What is left
+
+A file gets no last end if its first is not later than the gauge *switched*, so that the switch locks nothing again. That also catches a file that had yet to settle at the switch, and then settles under rules 8 with no period.
+It takes an outage under rules 7 that is longer than the period, or the import of an older release's backup that is as old. Both were seen on real cells, with a period of 15 s, and the same steps under rules 8 kept the period.
+
+A mend needs the lease time of the switch too, so that the exception can be kept to files that were old by then. That is a change of the rules. An import could set *switched* to the backup's time, but would then lock again the files whose periods have ended since.
+`test.TestADepositThatSettlesAfterTheSwitchHasItsPeriod` is expected to fail.

@@ -375,6 +375,14 @@ func (c *Cell) execute(gateway int, bundle *wire.Bundle) (Fate, *wire.Reply) {
 	return fate, &wire.Reply{Bundle: bundle.Id, Round: c.round, Replies: replies}
 }
 
+// Outage runs no round for a while, in which lease time stands still.
+func (c *Cell) Outage(d time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	time.Sleep(d)
+	c.skipped -= d
+}
+
 func (c *Cell) apply(writes []meta.Call) *variant.Results {
 	c.round++
 	now := time.Since(c.began) + c.skipped
