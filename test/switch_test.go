@@ -226,6 +226,7 @@ func (r *rig) expectFolderRefused(dir, step string) {
 	for _, command := range []string{"up", "recover"} {
 		r.expectRefusedUntouched(folder, step, command, "--dir", folder)
 	}
+	r.expectRefusedUntouched(folder, step, "up", "--dir", folder, "--cells", "2", "--rated-load", "1234")
 }
 
 // expectRefusedUntouched runs a command of this release on the folder of a stopped cell.

@@ -105,6 +105,12 @@ func (o *upOptions) run(command *cobra.Command) error {
 		return err
 	}
 	defer w.Close()
+	if kept != nil && len(kept.Machines) == 1 {
+		err = w.CheckRules(command.Context(), kept, kept.Machines[0])
+	}
+	if err != nil {
+		return err
+	}
 	layout, err := o.layOut(command, filepath.Join(o.dir, deploy.LocalLayoutName))
 	if err != nil {
 		return err

@@ -21,6 +21,29 @@ import (
 // vouchPatience is how long a warden whose folders look too old waits for a monitor elsewhere to show that they are only stale.
 const vouchPatience = 10 * time.Second
 
+// CheckRules refuses what Run would for the folders' age, so that a caller can do that before it writes anything.
+func (w *Warden) CheckRules(ctx context.Context, layout *cluster.Layout, machine cluster.Machine) error {
+	_, err := w.refusals(ctx, orders{layout, machine, w.Authority()})
+	return err
+}
+
+// refusals returns why each cell's folders here look too old. It fails if that is certain of one.
+func (w *Warden) refusals(ctx context.Context, o orders) (map[string]error, error) {
+	refusals := map[string]error{}
+	for i, cell := range o.layout.Cells {
+		cfg := o.configOf(&o.layout.Cells[i])
+		refusal, err := w.outdated(ctx, cfg)
+		if err != nil {
+			return nil, err
+		}
+		if refusal != nil && len(cfg.here(node.Monitor)) == len(cfg.described.Monitors) {
+			return nil, fmt.Errorf("%s: %w", cell.Name, refusal) // nobody else could know better
+		}
+		refusals[cell.Name] = refusal
+	}
+	return refusals, nil
+}
+
 // outdated returns why this release could not go on from a cell's folders here, or nil. It changes nothing in them.
 // A monitor's log shows most. Where none is at hand, the executors' folders are asked.
 func (w *Warden) outdated(ctx context.Context, cfg *config) (refusal, err error) {

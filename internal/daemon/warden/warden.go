@@ -174,17 +174,9 @@ func (w *Warden) Run(ctx context.Context, layout *cluster.Layout, machine cluste
 	if err := w.refuseOtherSeeds(layout); err != nil {
 		return err
 	}
-	refusals := map[string]error{}
-	for i, cell := range layout.Cells {
-		cfg := first.configOf(&layout.Cells[i])
-		refusal, err := w.outdated(ctx, cfg)
-		if err != nil {
-			return err
-		}
-		if refusal != nil && len(cfg.here(node.Monitor)) == len(cfg.described.Monitors) {
-			return fmt.Errorf("%s: %w", cell.Name, refusal) // nobody else could know better
-		}
-		refusals[cell.Name] = refusal
+	refusals, err := w.refusals(ctx, first)
+	if err != nil {
+		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
