@@ -39,8 +39,10 @@ type handle struct {
 	owner uint32
 	// keepsUnsettled says that it only reads, but has a writer's handle in the cell.
 	keepsUnsettled bool
-	// progress says how much of a deposit has been saved. The work lock guards it.
+	// progress says how far it has got with a deposit. The work lock guards it.
 	progress progress
+	// mappedBy is the process that closerOf last found to have a deposit mapped, or 0.
+	mappedBy atomic.Uint32
 	// place is the link that it was opened by.
 	place place
 
@@ -165,29 +167,26 @@ func (fs *filesystem) openExisting(in *fuse.CreateIn, name string, out *fuse.Cre
 }
 
 func (fs *filesystem) create(in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
-	err := fs.refuseDefaultRetention(fs.nodes.get(in.NodeId))
-	if err != nil {
-		return fs.status(err)
-	}
 	sent := time.Now()
 	h := &handle{access: accessOf(in.Flags), user: fs.as(in.Caller, in.NodeId), place: place{in.NodeId, name}}
-	reply, err := fs.cell.inSession(func(session *client.Session) (*meta.Reply, error) {
-		h.session = session
-		return fs.cell.change(session, &meta.Request{
-			Op: meta.OpCreate, Flags: meta.AndOpen, At: in.NodeId, Path: name,
-			Mode: in.Mode & permissionBits, Access: h.access, As: h.user,
-		}, h.user)
+	flags := meta.AndOpen
+	if h.writes() { // no other handle can say that the file is whole
+		flags |= meta.Abandon
+	}
+	reply, session, err := fs.cell.attemptChange(&meta.Request{
+		Op: meta.OpCreate, Flags: flags, At: in.NodeId, Path: name,
+		Mode: in.Mode & permissionBits, Access: h.access, As: h.user,
 	})
 	if err != nil {
+		fs.explainDefault(fs.nodes.get(in.NodeId), err)
 		return fs.status(err)
 	}
 	h.view = fs.enter(&reply.Attr, &in.InHeader, name, &out.EntryOut)
 	h.node = h.view.node
 	h.node.clock.check(sent, reply.Attr.Ctime)
-	h.id = reply.Handle
+	h.session, h.id = session, reply.Handle
 	h.lost = fs.cell.watch(h.session, reply)
 	h.made = true
-	h.progress.finishedIn = h.id
 	h.noteOpener(in.Caller)
 	h.owner = reply.Attr.UID
 	inVault := reply.Vault.Inode != 0
@@ -198,6 +197,9 @@ func (fs *filesystem) create(in *fuse.CreateIn, name string, out *fuse.CreateOut
 	// A file in a vault could settle while it had no handle.
 	h.closesEarly = !inVault
 	h.attach()
+	if h.writes() && inVault {
+		h.noteMade()
+	}
 	out.Fh = fs.handOver(h)
 	return fuse.OK
 }
@@ -284,12 +286,6 @@ func (fs *filesystem) open(v *view, caller fuse.Caller, access meta.Access) (*ha
 	n.awaitFailedCloses()
 	h := &handle{node: n, view: v, access: access, user: fs.as(caller, n.inode), opener: caller, place: n.placeFor(caller.Pid)}
 	h.noteOpener(caller)
-	if h.writes() {
-		err := fs.refuseDefaultRetention(n)
-		if err != nil {
-			return nil, err
-		}
-	}
 	err := fs.openInCell(h)
 	if fs.openCameFirst(h, err) {
 		n.observeGone()
@@ -301,8 +297,8 @@ func (fs *filesystem) open(v *view, caller fuse.Caller, access meta.Access) (*ha
 		closeHandle(h.session, n.inode, h.id)
 		return nil, syscall.ESTALE
 	}
-	if h.writes() && len(n.viewsWith((*handle).writes)) > 0 {
-		fs.mayBeInVault(n) // in an outage it would count as a deposit, and one writer's failure would drop the other's changes
+	if h.writes() {
+		fs.isDeposit(n) // it is asked now, since in an outage any file would count as one
 	}
 	h.attach()
 	n.work.Lock()
@@ -312,8 +308,11 @@ func (fs *filesystem) open(v *view, caller fuse.Caller, access meta.Access) (*ha
 }
 
 func (fs *filesystem) openInCell(h *handle) error {
-	depositing := h.node.returnsToDeposit(h.opener) && !h.writes()
-	if fs.shared && !h.writes() && !depositing {
+	depositing := h.node.returnsToDeposit(h.opener)
+	if h.writes() {
+		return fs.openAlone(h)
+	}
+	if fs.shared && !depositing {
 		return fs.openByAnchor(h)
 	}
 	_, err := fs.cell.inSession(func(session *client.Session) (*meta.Reply, error) {
@@ -340,6 +339,7 @@ func (h *handle) attach() {
 	n := h.node
 	n.work.Lock()
 	defer n.work.Unlock()
+	h.progress.openedAt = n.deposit.now()
 	n.addHandle(h)
 }
 
@@ -446,7 +446,7 @@ func (fs *filesystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	}
 	var err error
 	if h.writes() {
-		err = fs.save(h, h)
+		err = fs.save(h, fs.closerOf(h, in.Caller))
 		fs.updateKernel(h.node)
 	}
 	// Any close of a file ends the process's fcntl locks on it.
@@ -482,14 +482,19 @@ func (fs *filesystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	done := make(chan struct{})
 	number := fs.releases.add(&done) // first, so that the file is always in one table or the other
 	h := fs.handles.take(in.Fh)
-	finish := sync.OnceFunc(func() {
+	leave := func() {
 		fs.releases.take(number)
 		close(done)
-	})
+	}
 	if h == nil {
-		finish()
+		leave()
 		return
 	}
+	endAttempt := fs.beginRelease(h)
+	finish := sync.OnceFunc(func() {
+		endAttempt()
+		leave()
+	})
 	h.released.Store(true)
 	h.view.endWritingIf(func(latest part) bool { return latest.handle == h })
 	fs.nodes.retain(h.view) // a new node for the file would know nothing of its locks and its draft
@@ -539,6 +544,7 @@ func (fs *filesystem) detach(h *handle) (err error) {
 	h.view.restIfClosed()
 	h.keepFormer(nil)
 	successor := slices.IndexFunc(n.handles, (*handle).writes)
+	h.noteRelease()
 	fs.dropIfGivenUp(h)
 	if n.draft != nil && n.draft.handle == h {
 		h.closesEarly = false
