@@ -26,7 +26,9 @@ func TestADepositThatSettlesAfterTheSwitchHasItsPeriod(t *testing.T) {
 	r.bootInstalled(dir)
 	r.switchToNewest()
 
-	hasSettled := func(cell.Status) bool { return r.do(meta.Request{Op: meta.OpStat, Path: "vault/deed"}).Attr.RetainMode != 0 }
+	hasSettled := func(cell.Status) bool {
+		return r.do(meta.Request{Op: meta.OpStat, Path: "vault/deed"}).Attr.RetainMode != 0
+	}
 	if hasSettled(r.Status()) {
 		t.Fatal("the file settled before the switch")
 	}
