@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -31,11 +32,10 @@ type rig struct {
 	session  *client.Session
 	// intercept is for the mounts that are started after it is set.
 	intercept func(fuse.RawFileSystem) fuse.RawFileSystem
-	// guest and readOnly are for the same mounts.
+	// guest, readOnly and sync are for the same mounts.
 	guest    *meta.User
 	readOnly bool
-	// heedsSyncfs leaves them the default. Without it they save at close and fsync, wherever the tests run.
-	heedsSyncfs bool
+	sync     bool
 }
 
 func must[T any](value T, err error) T { return gatewaytest.Must(value, err) }
@@ -64,7 +64,7 @@ func (r *rig) mountAs(caller meta.Caller, cache time.Duration) *Mount {
 }
 
 func (r *rig) mountWith(c *client.Client, cache time.Duration) *Mount {
-	m := must(Start(r.Context(), mounttest.Dir(r.T), c, r.store, Options{Cache: cache, intercept: r.intercept, guest: r.guest, ReadOnly: r.readOnly, IgnoreSyncfs: !r.heedsSyncfs, Log: slog.New(slog.NewTextHandler(r.Output(), nil))}))
+	m := must(Start(r.Context(), mounttest.Dir(r.T), c, r.store, Options{Cache: cache, intercept: r.intercept, guest: r.guest, ReadOnly: r.readOnly, Sync: r.sync, Log: slog.New(slog.NewTextHandler(r.Output(), nil))}))
 	ctx, stop := context.WithCancel(context.Background())
 	ended := make(chan error)
 	go func() { ended <- m.Run(ctx) }()
@@ -118,5 +118,11 @@ func (r *rig) shell(m *Mount, uid uint32, script, want string) {
 	printed, err := cmd.CombinedOutput()
 	if got := strings.TrimSpace(string(printed)); !strings.HasSuffix(got, want) || want == "" && (got != "" || err != nil) {
 		r.Fatalf("as %d: %s\nprinted %q (%v), want %q", uid, script, got, err, want)
+	}
+}
+
+func underEachRules(t *testing.T, test func(*testing.T, *rig)) {
+	for rules := meta.OldestRules; rules <= meta.NewestRules; rules++ {
+		t.Run(fmt.Sprint("rules ", rules), func(t *testing.T) { test(t, newRigUnder(t, rules)) })
 	}
 }
