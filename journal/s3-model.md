@@ -65,12 +65,12 @@ Putting each mkdir and prune in the state, and splitting a page into one read fo
 **A wrong guess.** The first draft read a copy's default and its source in one step. No front end can, since they are two reads. That showed when the toy was planned, and the step was split.
 
 **The toy** in the tests is a second reading of this page: a tree of inodes with partial files, guarded renames, pruning and listings that walk, whose calls are killed between steps. It has the model's author and
-shares its tests of form, so it shows that the contract can be met by small steps, and not that the contract is S3's. All of 12,000 histories of up to 75 calls from three clients were accepted, the slowest in under 0.1 s. The tests run 400.
+shares its tests of form, so it shows that the contract can be met by small steps, and not that the contract is S3's. All of 12,000 histories of up to 75 calls from three clients were accepted, the slowest in 0.14 s. The tests run 400.
 
-Nineteen bugs were planted in it, and all are caught. Of 500 histories, each showed in 5 to 128. The rarest were the races: a torn multipart and an unguarded condition in 5, and naming before locking in 9.
+Nineteen bugs were planted in it, and all are caught. Of 500 histories, each showed in 5 to 139. The rarest, in 5, were a torn multipart, an unguarded condition and a copy with no default. Naming before locking showed in 8.
 So **run at least a thousand histories** against a real service. With calls picked independently, the torn multipart first showed at seed 2,058. The generator then learnt to read a key while it is written, which left the unguarded condition at 0 in 500, and then to send a rival conditional write.
 
-**MinIO** (2025-01-20, one folder, through boto3) got the plain calls of 49 histories, one at a time. Of 1,147 answers 1,046 were the model's. A history stopped where the two states parted.
+**MinIO** (2025-01-20, one folder, through boto3) got the plain calls of 49 histories, one at a time. Of 1,147 answers 1,046 were the model's. Three seeds in four left out the keys that no tree can hold, and a history stopped where the two states parted.
 
 | Differences | Calls | Why the model stays |
 |---|---|---|
