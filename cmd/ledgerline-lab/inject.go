@@ -19,6 +19,7 @@ const faultLogName = "faults.json"
 
 type injectOptions struct {
 	plan, deployment, machine, dir string
+	backup                         string
 	startAt                        time.Time
 	stay                           time.Duration
 }
@@ -41,6 +42,7 @@ and when, is then in logs/` + faultLogName + ` under --dir.`,
 	flags.StringVar(&o.deployment, "deployment", "", "a copy of the `folder` that \"ledgerline deploy\" wrote")
 	flags.StringVar(&o.machine, "machine", "", "this machine's `name` in the deployment")
 	flags.StringVar(&o.dir, "dir", "", "a new `folder` for its data and logs")
+	flags.StringVar(&o.backup, "backup", "", "the `file` that the deployment was imported from, such as one that \"sow\" wrote")
 	flags.TimeVar(&o.startAt, "start-at", time.Time{}, []string{time.RFC3339}, "the RFC 3339 time at which the plan and the load begin")
 	flags.DurationVar(&o.stay, "stay", 5*time.Minute, "how long to serve after the plan, for the load's last checks")
 	for _, name := range []string{"plan", "deployment", "machine", "dir", "start-at"} {
@@ -65,7 +67,8 @@ func (o *injectOptions) run(ctx context.Context) error {
 	starting, cancel := context.WithDeadline(ctx, o.startAt)
 	defer cancel()
 	c, err := cell.Start(starting, cell.Options{
-		Dir: o.dir, Part: o.machine, Deployment: o.deployment, Seed: plan.Seed, Volumes: cell.NeedsVolumes(plan.Faults), Progress: os.Stderr,
+		Dir: o.dir, Part: o.machine, Deployment: o.deployment, Backup: o.backup,
+		Seed: plan.Seed, Volumes: cell.NeedsVolumes(plan.Faults), Progress: os.Stderr,
 	})
 	if err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ledgerline/internal/lab/cell"
+	"ledgerline/internal/lab/sow"
 	"ledgerline/internal/lab/workload"
 )
 
@@ -27,6 +28,8 @@ type runOptions struct {
 	rate, warmup, duration        float64
 	startAt                       time.Time
 	state, record                 string
+	sow, locators                 bool
+	share                         int
 }
 
 func init() {
@@ -53,6 +56,9 @@ A run that fails keeps its logs, and says where.`,
 	flags.Float64Var(&o.duration, "duration", 0, "replace duration_s")
 	flags.TimeVar(&o.startAt, "start-at", time.Time{}, []string{time.RFC3339}, "begin the load at this RFC 3339 time")
 	flags.StringVar(&o.state, "state", "", "use the namespace that \"fill\" described in this `file`, and update the file")
+	flags.BoolVar(&o.sow, "sow", false, "have the stores computed from the seed, and not filled; with --config, use a cluster that was sown")
+	flags.BoolVar(&o.locators, "locators", false, locatorsUsage)
+	flags.IntVar(&o.share, "share", 0, "use this share of a sown cluster, from 1 (default: the I of --part)")
 	flags.StringVar(&o.record, "record", "", recordUsage)
 	root.AddCommand(command)
 }
@@ -65,12 +71,16 @@ func (o *runOptions) run(ctx context.Context, path string) error {
 	if o.isFresh() && (o.state != "" || o.part.count > 1 || o.record != "") {
 		return errors.New("--state, --part and --record need --config")
 	}
+	err = o.planSowing(w)
+	if err != nil {
+		return err
+	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
 	t := newTrial(o, w)
 	o.volumes = cell.NeedsVolumes(cell.Schedule(w.Faults))
-	o.faultless = len(w.Faults) == 0
+	o.faultless = len(w.Faults) == 0 && !o.sow
 	return o.with(ctx, w.Seed, func(s *service) error {
 		if o.record != "" {
 			return keepRecord(ctx, s, o.record, func(r *record) (time.Time, error) {
@@ -89,6 +99,27 @@ func (o *runOptions) run(ctx context.Context, path string) error {
 		}
 		return errors.Join(o.write(t.report), err)
 	})
+}
+
+// planSowing checks the flags of sowing, and has a fresh cell sown if they ask for that.
+func (o *runOptions) planSowing(w *workload.Workload) error {
+	hasShare := o.scope.flags.Changed("share")
+	switch {
+	case o.sow && o.state != "":
+		return errors.New("a sown namespace has no --state")
+	case hasShare && (!o.sow || o.isFresh()):
+		return errors.New("--share needs --sow and --config")
+	case o.locators && (!o.sow || !o.isFresh()):
+		return errors.New("--locators is for a fresh cell with --sow")
+	case !hasShare:
+		o.share = o.part.index
+	}
+	if !o.sow || !o.isFresh() {
+		return nil
+	}
+	plan, err := sow.NewPlan(w, o.cells, 1, o.locators)
+	o.sowing = &plan
+	return err
 }
 
 // workload reads a workload and applies the flags to it.

@@ -19,10 +19,14 @@ type scope struct {
 	part  part
 }
 
-func (s *scope) addFlags(flags *pflag.FlagSet) {
+func (s *scope) addWorkloadFlags(flags *pflag.FlagSet) {
 	s.flags, s.part = flags, part{1, 1}
 	flags.Float64Var(&s.scale, "scale", 1, "multiply the files, sessions and rates")
 	flags.Int64Var(&s.seed, "seed", 0, "replace the workload's seed")
+}
+
+func (s *scope) addFlags(flags *pflag.FlagSet) {
+	s.addWorkloadFlags(flags)
 	flags.Var(&s.part, "part", "be generator I of N, from 1, with its own subtree and share of the sessions and rate")
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"ledgerline/client"
 	"ledgerline/internal/lab/cell"
+	"ledgerline/internal/lab/sow"
 )
 
 // site is the flags that say which service a command works on.
@@ -28,6 +29,8 @@ type site struct {
 	quiet bool
 	// faultless says that no fault will be done, so that a release's programs can run a fresh cell.
 	faultless bool
+	// sowing, unless nil, is what a fresh cell begins with.
+	sowing *sow.Plan
 }
 
 // service is a running service, whoever started it.
@@ -107,8 +110,17 @@ func removeAllButLogs(dir string) error {
 func (s *site) workIn(ctx context.Context, dir, programs string, seed int64, work func(*service) error) error {
 	say("starting a cell in %s", dir)
 	options := cell.Options{Dir: dir, Programs: programs, Seed: seed, Volumes: s.volumes, Machines: int(s.machines)}
-	if s.machines == 0 {
-		options.Args = append([]string{"--cells", strconv.Itoa(s.cells)}, strings.Fields(s.upArgs)...)
+	options.Args = strings.Fields(s.upArgs)
+	switch {
+	case s.sowing != nil:
+		say("sowing %d files", s.sowing.Namespace.Files)
+		options.Backup = filepath.Join(dir, "sowing.backup") // which says how many cells there are
+		err := writeSowing(options.Backup, *s.sowing)
+		if err != nil {
+			return err
+		}
+	case s.machines == 0:
+		options.Args = append([]string{"--cells", strconv.Itoa(s.cells)}, options.Args...)
 	}
 	if !s.quiet {
 		options.Progress = os.Stderr

@@ -69,12 +69,16 @@ func (t *trial) run(ctx context.Context, s *service) error {
 }
 
 func (t *trial) prepareNamespace(ctx context.Context) (err error) {
-	if t.options.state == "" {
+	switch {
+	case t.options.sow:
+		t.ns, err = openShare(ctx, t.service.config, t.options.share)
+	case t.options.state != "":
+		t.ns, err = load.Restore(t.options.state)
+	default:
 		t.ns = load.NewNamespace(planOf(t.workload))
 		t.report.FillPerS, err = fill(ctx, t.ns, t.service.config, "")
-		return err
 	}
-	if t.ns, err = load.Restore(t.options.state); err != nil {
+	if err != nil {
 		return err
 	}
 	if filled := t.ns.Plan().Namespace; filled != t.workload.Namespace {
@@ -124,6 +128,12 @@ func (t *trial) load(ctx context.Context) (drained bool, err error) {
 		if err := os.Remove(t.options.state); err != nil {
 			return false, err
 		}
+	}
+	if t.options.sow {
+		err = t.ns.TakeShare(ctx, conns[0])
+	}
+	if err != nil {
+		return false, fmt.Errorf("taking --share %d: %w", t.options.share, err)
 	}
 	return t.offer(ctx, generator, observer)
 }

@@ -16,6 +16,10 @@ import (
 // SeedFile is the backup of one cell that an import leaves in an executor's folder.
 const SeedFile = "seed"
 
+// GrowSeed turns a batch of a seed into the batches that the store loads. Only the build
+// with faults replaces it, so that the lab can sow a cell (docs/developing/SOWING.md).
+var GrowSeed = func(records record.Batch, load func(record.Batch) error) error { return load(records) }
+
 // plantSeed makes the store from the seed, if there is one. The seed is removed
 // only once the store is durable, so a crash just starts this again.
 func (mgr *Manager) plantSeed() error {
@@ -60,7 +64,7 @@ func (mgr *Manager) plantSeed() error {
 // may hold what it has loaded in memory until one comes.
 func loadSeed(store variant.Store, seed io.Reader) error {
 	var checkpoint uint64
-	_, err := format.Read(seed, func(_ *format.Cell, records record.Batch) error {
+	load := func(records record.Batch) error {
 		if err := store.Load(records); err != nil {
 			return err
 		}
@@ -68,7 +72,8 @@ func loadSeed(store variant.Store, seed io.Reader) error {
 			return nil
 		}
 		return store.Apply(checkpoint, nil)
-	})
+	}
+	_, err := format.Read(seed, func(_ *format.Cell, records record.Batch) error { return GrowSeed(records, load) })
 	if err == nil {
 		err = store.Apply(node.ImportedCheckpoint, nil)
 	}

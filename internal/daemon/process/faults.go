@@ -5,11 +5,14 @@ package process
 import (
 	"os"
 
+	"ledgerline/internal/core/checkpoint"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/fault/control"
+	"ledgerline/internal/lab/sow"
 )
 
 func init() {
+	checkpoint.GrowSeed = sow.Grow
 	dir := os.Getenv(control.Variable)
 	if dir == "" {
 		return

@@ -39,7 +39,7 @@ type Options struct {
 	Part, Deployment string
 	// Settings begin a deployment's cluster file, such as "standbys = 0".
 	Settings string
-	// Backup, if given, is a file that a deployment is imported from.
+	// Backup, if given, is a file that the cluster is imported from. Without Machines or Part, the import is given Args too.
 	Backup string
 	// Args go to "ledgerline up", such as "--standbys", "0", or to each "ledgerline warden".
 	Args []string

@@ -73,11 +73,14 @@ func (c *Cell) machine(name string) *machine {
 // layOut makes the machines, all switched off.
 func (c *Cell) layOut() error {
 	if c.options.Part != "" {
-		return c.addDeployed(c.options.Part)
+		err := c.addDeployed(c.options.Part)
+		if err != nil || c.options.Backup == "" {
+			return err
+		}
+		return c.seedMachines()
 	}
 	if c.options.Machines == 0 {
-		args := []string{"up", "--dir", c.Deployment()}
-		return c.addMachine(&machine{name: "local", dir: c.Deployment(), args: args})
+		return c.addLocal()
 	}
 	// Every deployment uses the same ports, so each takes loopback addresses of its own.
 	network := fmt.Sprintf("127.%d.%d", 1+rand.N(250), rand.N(250))
@@ -105,13 +108,28 @@ func (c *Cell) importBackup() error {
 	if err != nil {
 		return err
 	}
+	return c.seedMachines()
+}
+
+func (c *Cell) seedMachines() error {
 	for _, m := range c.machines {
-		err = run(c.ledgerline(), "import", c.options.Backup, "--machine", deploy.Folder(c.Deployment()).Machine(m.name), "--data", m.dir)
+		err := run(c.ledgerline(), "import", c.options.Backup, "--machine", deploy.Folder(c.Deployment()).Machine(m.name), "--data", m.dir)
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (c *Cell) addLocal() error {
+	if c.options.Backup != "" {
+		err := run(c.ledgerline(), append([]string{"import", c.options.Backup, "--dir", c.Deployment()}, c.options.Args...)...)
+		if err != nil {
+			return err
+		}
+	}
+	args := []string{"up", "--dir", c.Deployment()}
+	return c.addMachine(&machine{name: "local", dir: c.Deployment(), args: args})
 }
 
 func (c *Cell) addDeployed(name string) error {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"ledgerline/internal/lab/naming"
 	"ledgerline/internal/lab/report"
 	"ledgerline/meta"
 )
@@ -24,7 +25,7 @@ func Alone(ctx context.Context, conn Conn, dir string, count int) (reads, writes
 			return
 		}
 		sent := time.Now()
-		s.Go(&meta.Request{Op: op, Path: path, Mode: dirMode}, func(_ *meta.Reply, err error) {
+		s.Go(&meta.Request{Op: op, Path: path, Mode: naming.DirMode}, func(_ *meta.Reply, err error) {
 			waits.Add(time.Since(sent))
 			answers <- err
 		})
@@ -34,7 +35,7 @@ func Alone(ctx context.Context, conn Conn, dir string, count int) (reads, writes
 	}
 	do(meta.OpMkdir, dir, &writeWaits)
 	for i := 0; i < count && err == nil; i++ {
-		path := fmt.Sprintf("%s/%x", dir, hash(uint64(i)))
+		path := fmt.Sprintf("%s/%x", dir, naming.Hash(uint64(i)))
 		do(meta.OpCreate, path, &writeWaits)
 		do(meta.OpStat, path, &readWaits)
 		do(meta.OpUnlink, path, &writeWaits)

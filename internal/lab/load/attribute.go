@@ -3,6 +3,7 @@ package load
 import (
 	"errors"
 
+	"ledgerline/internal/lab/naming"
 	"ledgerline/meta"
 )
 
@@ -16,7 +17,7 @@ func (p *pacer) setAttr(c *call) bool {
 		return false
 	}
 	c.request.Set = meta.SetContent
-	c.request.Size, c.request.Digest = p.ns.content(s.id, write)
+	c.request.Size, c.request.Digest = p.ns.Content(s.id, write)
 	c.check = func(c *call, reply *meta.Reply) error {
 		if reply.Attr.Digest != c.request.Digest {
 			return errors.New("does not show its own write")
@@ -31,7 +32,7 @@ func (p *pacer) setXattr(c *call) bool {
 	if !ok {
 		return false
 	}
-	c.request.Name, c.request.Value = xattrName, p.ns.xattr(s.id, write)
+	c.request.Name, c.request.Value = naming.XattrName, p.ns.Xattr(s.id, write)
 	c.check = func(c *call, reply *meta.Reply) error { return c.ns.checkWritten(c.subject, &reply.Attr) }
 	return true
 }

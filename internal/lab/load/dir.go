@@ -3,13 +3,12 @@ package load
 import (
 	"sync/atomic"
 
+	"ledgerline/internal/lab/naming"
 	"ledgerline/meta"
 )
 
 // dirID numbers the directories. The first few are the top-level ones.
 type dirID uint32
-
-const dirMode = 0o755
 
 func (id dirID) isVolume() bool { return id < volumeCount }
 
@@ -32,7 +31,12 @@ type dir struct {
 	volume uint8
 }
 
-func (ns *Namespace) dir(id dirID) *dir { return ns.dirs.at(uint32(id)) }
+func (ns *Namespace) dir(id dirID) *dir {
+	if ns.sown.hasDir(id) {
+		return ns.sown.dir(id)
+	}
+	return ns.dirs.at(uint32(id))
+}
 
 // addDir makes a record for a directory that does not exist yet.
 func (ns *Namespace) addDir(parent dirID) dirID {
@@ -45,10 +49,10 @@ func (ns *Namespace) addDir(parent dirID) dirID {
 
 func (ns *Namespace) dirPlace(id dirID) place {
 	packed := ns.dir(id).place.Load()
-	return place{dirID(packed >> 16), makeName(dirName, uint32(id), uint16(packed))}
+	return place{dirID(packed >> 16), naming.Make(naming.Dir, uint32(id), uint16(packed))}
 }
 
-func (d *dir) moveTo(p place) { d.place.Store(uint64(p.dir)<<16 | uint64(p.name.turn())) }
+func (d *dir) moveTo(p place) { d.place.Store(uint64(p.dir)<<16 | uint64(p.name.Turn())) }
 
 func (d *dir) quietSince(t tick) bool { return tick(d.settled.Load()) < t }
 

@@ -46,7 +46,7 @@ func (p *pacer) candidates(c *call, popular bool) iter.Seq2[uint32, bool] {
 }
 
 func (p *pacer) claimSpot(c *call, spot uint32, hot bool, suits filter) (subject, bool) {
-	return p.ns.claim(fileID(p.ns.spots.at(spot).Load()), c.sent(), func(id fileID, f *file) bool {
+	return p.ns.claim(p.ns.occupant(spot), c.sent(), func(id fileID, f *file) bool {
 		return (!hot || p.skew.isHot(f.dir)) && suits(id, f)
 	})
 }
@@ -78,7 +78,7 @@ func (p *pacer) drawNeighbour(c *call, of dirID) dirID {
 		}
 	}
 	if of.isVolume() {
-		return p.ns.levels[of][minDepth][0]
+		return p.ns.dirAt(int(of), minDepth, 0)
 	}
 	return p.ns.dirPlace(of).dir
 }

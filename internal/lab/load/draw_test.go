@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"ledgerline/internal/lab/naming"
 	"ledgerline/internal/lab/workload"
 	"ledgerline/meta"
 )
@@ -63,34 +64,34 @@ func TestALookaheadUsesEachDrawOnceAndInItsOwnEra(t *testing.T) {
 }
 
 func TestANameWithAnyLetterChangedIsNotTheSameName(t *testing.T) {
-	s := speller{key: 1, nameLen: workload.Range{10, 40}}
+	s := naming.Speller{Key: 1, NameLen: workload.Range{10, 40}}
 	for owner := range uint32(20) {
-		n := makeName(fileName, owner, 0)
-		text := s.spell(n)
+		n := naming.Make(naming.File, owner, 0)
+		text := s.Spell(n)
 		for change := range 256 * len(text) {
 			changed := []byte(text)
 			changed[change/256] = byte(change)
-			if parsed, ok := s.parseName(string(changed)); ok && s.spell(parsed) != string(changed) {
-				t.Fatalf("%q passes for %q", changed, s.spell(parsed))
+			if parsed, ok := s.ParseName(string(changed)); ok && s.Spell(parsed) != string(changed) {
+				t.Fatalf("%q passes for %q", changed, s.Spell(parsed))
 			}
 		}
 	}
 }
 
 func TestContentsWithAnyBitChangedAreNobodys(t *testing.T) {
-	s := speller{key: 1}
+	s := naming.Speller{Key: 1}
 	var attr meta.Attr
-	attr.Size, attr.Digest = s.content(5, 9)
-	if write, ok := s.contentWrite(5, &attr); !ok || write != 9 {
+	attr.Size, attr.Digest = s.Content(5, 9)
+	if write, ok := s.ContentWrite(5, &attr); !ok || write != 9 {
 		t.Fatalf("write 9 reads back as %d, %v", write, ok)
 	}
-	if _, ok := s.contentWrite(6, &attr); ok {
+	if _, ok := s.ContentWrite(6, &attr); ok {
 		t.Error("they pass for another file's")
 	}
 	for bit := range 8 * len(attr.Digest) {
 		changed := attr
 		changed.Digest[bit/8] ^= 1 << (bit % 8)
-		if _, ok := s.contentWrite(5, &changed); ok {
+		if _, ok := s.ContentWrite(5, &changed); ok {
 			t.Errorf("bit %d is not checked", bit)
 		}
 	}
@@ -130,7 +131,7 @@ func TestTheLayoutHasTheAskedShape(t *testing.T) {
 		FilesPerDir: workload.FilesPerDir{Median: 20, Max: 6000},
 	}
 	ns := NewNamespace(Plan{n, 1, "lab"})
-	homes := ns.largest(len(ns.homes))
+	homes := ns.largest(len(ns.filled.homes))
 	if median := homes[len(homes)/2].count; ns.Files() != n.Files || homes[0].count != 6000 || median < 18 || median > 22 {
 		t.Errorf("%d files, at most %d in a directory and %d in the median one", ns.Files(), homes[0].count, median)
 	}
@@ -140,10 +141,10 @@ func TestTheLayoutHasTheAskedShape(t *testing.T) {
 		if ns.homeOf(h.first) != h.dir || ns.homeOf(h.first+h.count-1) != h.dir {
 			t.Fatalf("the spots of %+v are not at home", h)
 		}
-		own := makeName(fileName, h.first, uint16(h.count))
-		lengths = append(lengths, len(ns.spell(own)))
-		if parsed, ok := ns.parseName(ns.spell(own)); !ok || parsed != own {
-			t.Fatalf("%q reads back as %x, not %x", ns.spell(own), parsed, own)
+		own := naming.Make(naming.File, h.first, uint16(h.count))
+		lengths = append(lengths, len(ns.Spell(own)))
+		if parsed, ok := ns.ParseName(ns.Spell(own)); !ok || parsed != own {
+			t.Fatalf("%q reads back as %x, not %x", ns.Spell(own), parsed, own)
 		}
 	}
 	for want, got := range map[workload.Range][]int{n.Depth: depths, n.NameLen: lengths} {

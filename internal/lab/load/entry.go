@@ -1,6 +1,7 @@
 package load
 
 import (
+	"ledgerline/internal/lab/naming"
 	"ledgerline/internal/lab/workload"
 	"ledgerline/meta"
 )
@@ -22,8 +23,8 @@ func (p *pacer) create(c *call) bool {
 
 	ns.beginChange(in)
 	c.within(meta.OpCreate, c.path(c.subject.place), in)
-	c.request.Mode = fileMode
-	c.request.Size, c.request.Digest = ns.content(id, 0)
+	c.request.Mode = naming.FileMode
+	c.request.Size, c.request.Digest = ns.Content(id, 0)
 	c.check = func(c *call, reply *meta.Reply) error { return c.ns.checkAttr(c.subject, &reply.Attr) }
 	c.settle = func(c *call, code meta.Code, reply *meta.Reply) {
 		ns.endChange(in, code, +1)
@@ -32,7 +33,7 @@ func (p *pacer) create(c *call) bool {
 		case code == meta.OK:
 			p.lastMade.Store(uint32(id))
 			if vacant {
-				ns.spots.at(spot).Store(uint32(id))
+				ns.occupy(spot, id)
 			}
 		case vacant:
 			p.vacancies.push(spot)
@@ -112,7 +113,7 @@ func (p *pacer) link(c *call) bool {
 	var turn uint16
 	s, ok := p.drawFile(c, func(_ fileID, f *file) bool {
 		d := ns.touch(f)
-		if d.linked == maxTurn {
+		if d.linked == naming.MaxTurn {
 			return false
 		}
 		d.linked++
@@ -123,7 +124,7 @@ func (p *pacer) link(c *call) bool {
 	if !ok {
 		return false
 	}
-	l := hardLink{s.id, place{p.drawNeighbour(c, s.dir), makeName(linkName, uint32(s.id), turn)}}
+	l := hardLink{s.id, place{p.drawNeighbour(c, s.dir), naming.Make(naming.Link, uint32(s.id), turn)}}
 	ns.beginChange(l.dir)
 	c.request = meta.Request{Op: meta.OpLink, Path: c.path(s.place), ToPath: c.path(l.place)}
 	c.check = func(c *call, reply *meta.Reply) error { return ns.checkWritten(s, &reply.Attr) }
@@ -164,7 +165,7 @@ func (p *pacer) mkdir(c *call) bool {
 	ns.dir(id).settled.Store(uint32(never))
 	ns.beginChange(parent)
 	c.within(meta.OpMkdir, c.dirPath(id), parent)
-	c.request.Mode = dirMode
+	c.request.Mode = naming.DirMode
 	c.check = func(c *call, reply *meta.Reply) error {
 		return ns.checkDirEntry(ns.dirPlace(id), &reply.Attr, c.sent())
 	}

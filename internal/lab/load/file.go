@@ -5,17 +5,12 @@ import (
 	"fmt"
 	"sync"
 
+	"ledgerline/internal/lab/naming"
 	"ledgerline/meta"
 )
 
 // fileID numbers the files that the generator has made or tried to make.
-type fileID uint32
-
-const (
-	fileMode = 0o644
-	// The fill gives an extended attribute to one file in xattrEvery.
-	xattrEvery = 16
-)
+type fileID = naming.FileID
 
 // fileState says whether a file's first name exists. At most one write that
 // changes that name is in flight.
@@ -46,7 +41,9 @@ func (f *file) quietSince(t tick) bool {
 	return (f.state == present || f.state == absent) && f.settled < t
 }
 
-func (f *file) place(id fileID) place { return place{f.dir, makeName(fileName, uint32(id), f.turn)} }
+func (f *file) place(id fileID) place {
+	return place{f.dir, naming.Make(naming.File, uint32(id), f.turn)}
+}
 
 // A detail is what the generator knows of a file that the load has written to.
 // Any number of such writes may be in flight.
@@ -103,15 +100,23 @@ func (d *detail) floors() floors {
 	return floors{max(d.content.version, d.xattr.version), d.content.floor, d.xattr.floor}
 }
 
-// lock returns a file, locked.
+// lock returns a file, locked. The pointer is good only until it is unlocked.
 func (ns *Namespace) lock(id fileID) *file {
 	ns.lockOf(id).Lock()
+	if ns.sown.hasFile(id) {
+		return ns.sown.hold(id)
+	}
 	return ns.files.at(uint32(id))
 }
 
-func (ns *Namespace) unlock(id fileID) { ns.lockOf(id).Unlock() }
+func (ns *Namespace) unlock(id fileID) {
+	if ns.sown.hasFile(id) {
+		ns.sown.release(id)
+	}
+	ns.lockOf(id).Unlock()
+}
 
-func (ns *Namespace) lockOf(id fileID) *sync.Mutex { return &ns.locks[int(id)%len(ns.locks)].Mutex }
+func (ns *Namespace) lockOf(id fileID) *sync.Mutex { return &ns.locks[id%lockCount].Mutex }
 
 // peek returns a locked file's detail, for reading only.
 func (ns *Namespace) peek(f *file) *detail { return ns.details.at(f.detail) }
@@ -125,7 +130,7 @@ func (ns *Namespace) touch(f *file) *detail {
 }
 
 func (ns *Namespace) bornWithXattr(id fileID) bool {
-	return id%xattrEvery == 0 && int(id) < ns.plan.Namespace.Files
+	return id%naming.XattrEvery == 0 && int(id) < ns.plan.Namespace.Files
 }
 
 func (ns *Namespace) hasXattr(id fileID, f *file) bool {
@@ -160,9 +165,9 @@ func (ns *Namespace) checkAttr(s subject, attr *meta.Attr) error {
 }
 
 func (ns *Namespace) checkLockedAttr(s *subject, f *file, attr *meta.Attr) error {
-	write, genuine := ns.contentWrite(s.id, attr)
+	write, genuine := ns.ContentWrite(s.id, attr)
 	switch {
-	case attr.Type != meta.TypeFile || attr.Mode != fileMode:
+	case attr.Type != meta.TypeFile || attr.Mode != naming.FileMode:
 		return fmt.Errorf("has type %d and mode %o", attr.Type, attr.Mode)
 	case !genuine:
 		return errors.New("has a size or digest that nobody gave it")
@@ -200,7 +205,7 @@ func (ns *Namespace) checkQuietAttr(s *subject, f *file, attr *meta.Attr) error 
 
 // checkXattr judges the value of a file's extended attribute.
 func (ns *Namespace) checkXattr(s subject, value string) error {
-	write, genuine := ns.xattrWrite(s.id, value)
+	write, genuine := ns.XattrWrite(s.id, value)
 	if !genuine {
 		return errors.New("has a value that nobody gave it")
 	}

@@ -4,14 +4,12 @@ import (
 	"context"
 	"fmt"
 
+	"ledgerline/internal/lab/naming"
 	"ledgerline/meta"
 )
 
 // fillWindow is enough writes in flight for rounds of thousands.
 const fillWindow = 8192
-
-// fillPrefix is how much of a name the fill keeps in a backlink, as a bulk deposit of varied names would.
-const fillPrefix = 4
 
 // Progress is told of each so many files, directories or attributes dealt with.
 type Progress func(count int)
@@ -21,14 +19,14 @@ func (ns *Namespace) Size() int { return int(ns.files.len() + ns.dirs.len()) }
 
 // FillWrites is the progress that Fill reports in all: its Size, and the attributes that it sets.
 func (ns *Namespace) FillWrites() int {
-	return ns.Size() + (ns.plan.Namespace.Files+xattrEvery-1)/xattrEvery
+	return ns.Size() + (ns.plan.Namespace.Files+naming.XattrEvery-1)/naming.XattrEvery
 }
 
 // Fill creates the namespace through the service. Its writes belong to no
 // session and start at their directory's inode, which spares the service a retry
 // record and a walk for each.
 func (ns *Namespace) Fill(ctx context.Context, conns []Conn, progress Progress) error {
-	for depth := 1; depth < len(ns.levels[0]); depth++ {
+	for depth := 1; depth < len(ns.filled.levels[0]); depth++ {
 		if err := ns.fillLevel(newPipeline(ctx, conns, fillWindow), depth, progress); err != nil {
 			return err
 		}
@@ -40,13 +38,13 @@ func (ns *Namespace) Fill(ctx context.Context, conns []Conn, progress Progress) 
 }
 
 func (ns *Namespace) fillLevel(p *pipeline, depth int, progress Progress) error {
-	for volume := range ns.levels {
-		for _, id := range ns.levels[volume][depth] {
+	for volume := range ns.filled.levels {
+		for _, id := range ns.filled.levels[volume][depth] {
 			request := meta.Request{Path: ns.volumeNames[volume]}
 			if !id.isVolume() {
 				request = ns.requestAt(ns.dirPlace(id))
 			}
-			request.Op, request.Mode = meta.OpMkdir, dirMode
+			request.Op, request.Mode = meta.OpMkdir, naming.DirMode
 			p.start(creation(request, func(attr *meta.Attr) {
 				ns.dir(id).inode.Store(attr.Inode)
 				progress(1)
@@ -60,9 +58,9 @@ func (ns *Namespace) fillFiles(p *pipeline, progress Progress) error {
 	for id := range fileID(ns.files.len()) {
 		f := ns.files.at(uint32(id))
 		request := ns.requestAt(f.place(id))
-		request.Op, request.Mode = meta.OpCreate, fileMode
-		request.Prefix = fillPrefix
-		request.Size, request.Digest = ns.content(id, 0)
+		request.Op, request.Mode = meta.OpCreate, naming.FileMode
+		request.Prefix = naming.BacklinkPrefix
+		request.Size, request.Digest = ns.Content(id, 0)
 		if !p.start(creation(request, func(attr *meta.Attr) {
 			f.inode = uint32(attr.Inode)
 			progress(1)
@@ -74,9 +72,9 @@ func (ns *Namespace) fillFiles(p *pipeline, progress Progress) error {
 }
 
 func (ns *Namespace) fillXattrs(p *pipeline, progress Progress) error {
-	for id := fileID(0); ns.bornWithXattr(id); id += xattrEvery {
+	for id := fileID(0); ns.bornWithXattr(id); id += naming.XattrEvery {
 		request := ns.requestAt(ns.files.at(uint32(id)).place(id))
-		request.Op, request.Name, request.Value = meta.OpSetXattr, xattrName, ns.xattr(id, 0)
+		request.Op, request.Name, request.Value = meta.OpSetXattr, naming.XattrName, ns.Xattr(id, 0)
 		// Otherwise a delayed attempt could overwrite a write of the load.
 		request.Flags = meta.NoReplace
 		if !p.start(creation(request, func(*meta.Attr) { progress(1) })) {
@@ -87,7 +85,7 @@ func (ns *Namespace) fillXattrs(p *pipeline, progress Progress) error {
 }
 
 func (ns *Namespace) requestAt(p place) meta.Request {
-	return meta.Request{At: ns.dir(p.dir).inode.Load(), Path: ns.spell(p.name)}
+	return meta.Request{At: ns.dir(p.dir).inode.Load(), Path: ns.Spell(p.name)}
 }
 
 // creation is a job that makes something new. If it finds that an attempt of

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"ledgerline/internal/daemon/nonblock"
+	"ledgerline/internal/lab/naming"
 	"ledgerline/internal/lab/report"
 	"ledgerline/internal/lab/workload"
 )
@@ -54,8 +55,8 @@ type Generator struct {
 func NewGenerator(ctx context.Context, ns *Namespace, w *workload.Workload, conns []Conn) (*Generator, error) {
 	g := &Generator{
 		ns: ns, workload: w, recorder: report.NewRecorder(Pacers(w), w.Total()),
-		key:       hash(uint64(w.Seed) + uint64(ns.details.len())<<32 + uint64(ns.files.len())),
-		vacancies: queue[uint32]{limit: int(ns.spots.len())},
+		key:       naming.Hash(uint64(w.Seed) + uint64(ns.details.len())<<32 + uint64(ns.files.len())),
+		vacancies: queue[uint32]{limit: int(ns.spotCount())},
 		links:     queue[hardLink]{limit: maxPooled},
 		emptyDirs: queue[dirID]{limit: maxPooled},
 	}

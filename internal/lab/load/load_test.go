@@ -297,6 +297,13 @@ func carelessLocks() defect {
 }
 
 func TestADefectIsCaught(t *testing.T) {
+	catchDefects(t, func(t *testing.T, w *workload.Workload) (*modelService, *Namespace) {
+		s := startService(t)
+		return s, filled(t, s, w)
+	})
+}
+
+func catchDefects(t *testing.T, prepare func(*testing.T, *workload.Workload) (*modelService, *Namespace)) {
 	only := func(weights workload.Mix) func(*workload.Workload) {
 		return func(w *workload.Workload) { w.Mix = weights }
 	}
@@ -333,12 +340,13 @@ func TestADefectIsCaught(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w, s := everything(), startService(t)
+			w := everything()
 			w.Rate[0].OpsPerS = 1000
+			c.change(w)
+			s, ns := prepare(t, w)
 			// A starved pacer would send the whole run before any answer came, and races excuse most defects.
 			s.mostWaiting = 8
-			c.change(w)
-			found := strings.Join(offer(t, s, filled(t, s, w), w, c.defect).Violations, "\n")
+			found := strings.Join(offer(t, s, ns, w, c.defect).Violations, "\n")
 			if !strings.Contains(found, c.want) {
 				t.Errorf("want a violation with %q, got:\n%s", c.want, found)
 			}

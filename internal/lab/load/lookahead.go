@@ -37,13 +37,18 @@ func prefetch[T any](value *T) { prefetchLines(unsafe.Pointer(value), unsafe.Siz
 
 // prefetchFile fetches a file and its lock.
 func (ns *Namespace) prefetchFile(id fileID) {
-	prefetch(ns.files.at(uint32(id)))
+	if !ns.sown.hasFile(id) {
+		prefetch(ns.files.at(uint32(id)))
+	}
 	prefetch(ns.lockOf(id))
 }
 
 // warmSpots fetches the files in some spots, their details and their paths, one
 // link of each chain at a time. No file may be locked.
 func (ns *Namespace) warmSpots(spots *[lookaheadLen]uint32) {
+	if ns.sown != nil {
+		return // they are computed, and not fetched
+	}
 	for _, spot := range spots {
 		prefetch(ns.spots.at(spot))
 	}

@@ -5,15 +5,24 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"ledgerline/internal/lab/naming"
 )
+
+const lockCount = 1024
 
 // Namespace is what the generator knows of the tree that it made: 24 bytes a
 // file, and a detail for each that has been leased or had attributes written.
+// Of a sown tree it holds only what a run has touched.
 type Namespace struct {
 	epoch time.Time
 	plan  Plan
-	speller
-	layout
+	naming.Speller
+	volumeNames [volumeCount]string
+	// tree is filled, unless sown is set.
+	tree
+	filled layout
+	sown   *sown
 
 	files   table[file]
 	details table[detail] // index 0 stands for none
@@ -23,7 +32,7 @@ type Namespace struct {
 	spots table[atomic.Uint32]
 
 	// locks[id % len] guards file id and its detail.
-	locks [1024]struct {
+	locks [lockCount]struct {
 		sync.Mutex
 		_ [56]byte // a cache line each
 	}
@@ -34,6 +43,33 @@ type Namespace struct {
 	}
 	// Every answer writes to the findings, so they lie apart from what is only read.
 	Findings
+}
+
+func newNamespace(plan Plan, speller naming.Speller) *Namespace {
+	ns := &Namespace{plan: plan, Speller: speller, epoch: time.Now().Add(-time.Second)}
+	ns.details.extend(1)
+	for v := range ns.volumeNames {
+		ns.volumeNames[v] = naming.Volume(plan.Prefix, v)
+	}
+	return ns
+}
+
+func (ns *Namespace) spotCount() uint32 { return uint32(ns.plan.Namespace.Files) }
+
+// occupant returns the file in a spot.
+func (ns *Namespace) occupant(spot uint32) fileID {
+	if ns.sown != nil {
+		return ns.sown.occupant(spot)
+	}
+	return fileID(ns.spots.at(spot).Load())
+}
+
+func (ns *Namespace) occupy(spot uint32, id fileID) {
+	if ns.sown != nil {
+		ns.sown.heirs.Store(spot, id)
+	} else {
+		ns.spots.at(spot).Store(uint32(id))
+	}
 }
 
 // A tick is a millisecond of the generator's clock. Events with equal ticks may
@@ -57,13 +93,21 @@ func (ns *Namespace) growAhead() {
 // A place is one directory entry.
 type place struct {
 	dir  dirID
-	name name
+	name naming.Name
 }
 
 // Files is the number of files that exist. No load may be running.
 func (ns *Namespace) Files() int {
-	count := 0
-	for id := range ns.files.len() {
+	count := int(ns.files.skipped)
+	if ns.sown != nil {
+		for _, id := range ns.sown.changedFiles() {
+			if ns.lock(id).state != present {
+				count--
+			}
+			ns.unlock(id)
+		}
+	}
+	for id := ns.files.skipped; id < ns.files.len(); id++ {
 		if ns.files.at(id).state == present {
 			count++
 		}
@@ -74,7 +118,7 @@ func (ns *Namespace) Files() int {
 // path spells the full path of a place.
 func (ns *Namespace) path(p place) string {
 	var buffer [512]byte
-	return string(ns.appendName(append(ns.appendDirPath(buffer[:0], p.dir), '/'), p.name))
+	return string(ns.AppendName(append(ns.appendDirPath(buffer[:0], p.dir), '/'), p.name))
 }
 
 func (ns *Namespace) dirPath(id dirID) string {
@@ -83,7 +127,7 @@ func (ns *Namespace) dirPath(id dirID) string {
 }
 
 func (ns *Namespace) appendDirPath(dst []byte, id dirID) []byte {
-	var buffer [16]name
+	var buffer [16]naming.Name
 	names := buffer[:0]
 	for !id.isVolume() {
 		at := ns.dirPlace(id)
@@ -91,7 +135,7 @@ func (ns *Namespace) appendDirPath(dst []byte, id dirID) []byte {
 	}
 	dst = append(append(dst, '/'), ns.volumeNames[id]...)
 	for i := len(names) - 1; i >= 0; i-- {
-		dst = ns.appendName(append(dst, '/'), names[i])
+		dst = ns.AppendName(append(dst, '/'), names[i])
 	}
 	return dst
 }

@@ -200,7 +200,7 @@ func (p *pacer) overdue(intended, now time.Duration) bool {
 // path spells the full path of a place.
 func (p *pacer) path(at place) string {
 	var buffer [512]byte
-	return p.keep(p.ns.appendName(append(p.ns.appendDirPath(buffer[:0], at.dir), '/'), at.name))
+	return p.keep(p.ns.AppendName(append(p.ns.appendDirPath(buffer[:0], at.dir), '/'), at.name))
 }
 
 func (p *pacer) dirPath(id dirID) string {

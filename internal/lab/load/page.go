@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"ledgerline/internal/lab/naming"
 	"ledgerline/meta"
 )
 
@@ -15,7 +16,7 @@ var (
 // A listed is an entry of a page whose name has been read back.
 type listed struct {
 	text string
-	name name
+	name naming.Name
 	attr meta.Attr
 }
 
@@ -31,12 +32,12 @@ func (ns *Namespace) checkPage(id dirID, request *meta.Request, reply *meta.Repl
 		if text <= previous {
 			return "", fmt.Errorf("lists %q after %q", text, previous)
 		}
-		n, genuine := ns.parseName(text)
+		n, genuine := ns.ParseName(text)
 		if !genuine || !ns.wasGiven(n) {
 			return "", fmt.Errorf("lists %q, which %w", text, errStranger)
 		}
-		if n.kind() != dirName {
-			ns.prefetchFile(fileID(n.owner()))
+		if n.Kind() != naming.Dir {
+			ns.prefetchFile(fileID(n.Owner()))
 		}
 		e := &behind[count%len(behind)]
 		if count >= len(behind) {
@@ -66,11 +67,11 @@ func (ns *Namespace) checkPage(id dirID, request *meta.Request, reply *meta.Repl
 // second name. Those are stubs, and a page ends early once it has meta.MaxStubs.
 func (ns *Namespace) countLinked(reply *meta.Reply) (count int) {
 	for text := range reply.Page.All() {
-		n, _ := ns.parseName(text)
-		if n.kind() == dirName {
+		n, _ := ns.ParseName(text)
+		if n.Kind() == naming.Dir {
 			continue
 		}
-		id := fileID(n.owner())
+		id := fileID(n.Owner())
 		if ns.peek(ns.lock(id)).linked > 0 {
 			count++
 		}
@@ -80,11 +81,11 @@ func (ns *Namespace) countLinked(reply *meta.Reply) (count int) {
 }
 
 // wasGiven reports whether a name's owner is one that the generator has tried to make.
-func (ns *Namespace) wasGiven(n name) bool {
-	if n.kind() == dirName {
-		return n.owner() < ns.dirs.len()
+func (ns *Namespace) wasGiven(n naming.Name) bool {
+	if n.Kind() == naming.Dir {
+		return n.Owner() < ns.dirs.len()
 	}
-	return n.kind() != missingName && n.owner() < ns.files.len()
+	return n.Kind() != naming.Missing && n.Owner() < ns.files.len()
 }
 
 func (ns *Namespace) checkListed(in dirID, e *listed, sent tick) error {
@@ -95,20 +96,20 @@ func (ns *Namespace) checkListed(in dirID, e *listed, sent tick) error {
 }
 
 func (ns *Namespace) checkEntry(at place, attr *meta.Attr, sent tick) error {
-	if at.name.kind() == dirName {
+	if at.name.Kind() == naming.Dir {
 		return ns.checkDirEntry(at, attr, sent)
 	}
-	id := fileID(at.name.owner())
+	id := fileID(at.name.Owner())
 	f := ns.lock(id)
 	defer ns.unlock(id)
-	if at.name.kind() == fileName && f.quietSince(sent) && (f.state == absent || f.place(id) != at) {
+	if at.name.Kind() == naming.File && f.quietSince(sent) && (f.state == absent || f.place(id) != at) {
 		return errMisplaced
 	}
 	return ns.checkLockedAttr(&subject{id: id, place: at, sent: sent}, f, attr)
 }
 
 func (ns *Namespace) checkDirEntry(at place, attr *meta.Attr, sent tick) error {
-	id := dirID(at.name.owner())
+	id := dirID(at.name.Owner())
 	inode, known := ns.dir(id).inode.Load(), ns.dirPlace(id)
 	switch {
 	case attr.Type != meta.TypeDirectory:

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"ledgerline/internal/lab/naming"
 	"ledgerline/meta"
 )
 
@@ -30,7 +31,7 @@ func (p *pacer) stat(c *call) bool {
 }
 
 func (p *pacer) statMissing(c *call) bool {
-	at := place{p.drawDir(c), makeName(missingName, p.random.Uint32(), 0)}
+	at := place{p.drawDir(c), naming.Make(naming.Missing, p.random.Uint32(), 0)}
 	if p.random.IntN(freshEvery) == 0 {
 		if left := p.lastLeft.Swap(nil); left != nil {
 			at = *left
@@ -59,7 +60,7 @@ func (p *pacer) list(c *call) bool {
 	c.within(meta.OpList, c.dirPath(s.dir), s.dir)
 	c.request.Limit = pageLimit
 	if p.ns.dir(s.dir).entries.Load() > pageLimit && p.random.IntN(2) == 0 {
-		text := p.ns.spell(s.name)
+		text := p.ns.Spell(s.name)
 		c.request.Name = text[:len(text)-1]
 	}
 	c.check = (*call).checkListing
@@ -68,7 +69,7 @@ func (p *pacer) list(c *call) bool {
 
 func (c *call) checkListing(reply *meta.Reply) error {
 	s := c.subject
-	drawn := c.ns.spell(s.name)
+	drawn := c.ns.Spell(s.name)
 	found, err := c.ns.checkPage(s.dir, &c.request, reply, s.sent, drawn)
 	if err != nil {
 		return err
@@ -94,11 +95,11 @@ func (p *pacer) getXattr(c *call) bool {
 	for spot, hot := range p.candidates(c, true) {
 		s, ok := p.claimSpot(c, spot, hot, p.ns.hasXattr)
 		if !ok {
-			s, ok = p.claimSpot(c, spot-spot%xattrEvery, hot, p.ns.hasXattr)
+			s, ok = p.claimSpot(c, spot-spot%naming.XattrEvery, hot, p.ns.hasXattr)
 		}
 		if ok {
 			c.about(meta.OpGetXattr, s)
-			c.request.Name = xattrName
+			c.request.Name = naming.XattrName
 			c.check = func(c *call, reply *meta.Reply) error { return c.ns.checkXattr(c.subject, reply.Value) }
 			return true
 		}

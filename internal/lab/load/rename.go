@@ -1,6 +1,9 @@
 package load
 
-import "ledgerline/meta"
+import (
+	"ledgerline/internal/lab/naming"
+	"ledgerline/meta"
+)
 
 func (p *pacer) renameSameDir(c *call) bool {
 	return p.renameFile(c, func(from dirID) dirID { return from })
@@ -18,8 +21,8 @@ func (p *pacer) renameFile(c *call, destination func(from dirID) dirID) bool {
 		if f.state != present {
 			return false
 		}
-		to = place{destination(f.dir), f.place(id).name.next()}
-		f.state, f.dir, f.turn = moving, to.dir, to.name.turn()
+		to = place{destination(f.dir), f.place(id).name.Next()}
+		f.state, f.dir, f.turn = moving, to.dir, to.name.Turn()
 		return true
 	})
 	if !ok {
@@ -28,7 +31,7 @@ func (p *pacer) renameFile(c *call, destination func(from dirID) dirID) bool {
 	p.rename(c, s.place, to, func(code meta.Code) {
 		if code != meta.OK {
 			f := ns.lock(s.id)
-			f.dir, f.turn = s.dir, s.name.turn()
+			f.dir, f.turn = s.dir, s.name.Turn()
 			ns.unlock(s.id)
 		}
 		ns.settleFile(s.id, code, present, func(f *file) { f.state = present })
@@ -49,8 +52,8 @@ func (p *pacer) renameDir(c *call) bool {
 		if tick(d.settled.Swap(uint32(never))) == never {
 			continue
 		}
-		from, parents := ns.dirPlace(id), ns.levels[d.volume][d.depth-1]
-		to := place{parents[p.random.IntN(len(parents))], from.name.next()}
+		from, volume, above := ns.dirPlace(id), int(d.volume), int(d.depth)-1
+		to := place{ns.dirAt(volume, above, p.random.IntN(ns.width(volume, above))), from.name.Next()}
 		d.moveTo(to)
 		p.rename(c, from, to, func(code meta.Code) {
 			if code != meta.OK && code != meta.OutcomeUnknown {
@@ -73,9 +76,9 @@ func (p *pacer) rename(c *call, from, to place, settle func(meta.Code)) {
 		ns.endChange(from.dir, code, -1)
 		ns.endChange(to.dir, code, +1)
 		settle(code)
-		// A name comes round again after maxTurn renames, so only one in that
+		// A name comes round again after naming.MaxTurn renames, so only one in that
 		// many is safe to look for later.
-		if code == meta.OK && from.name.turn() == 0 && from.name.kind() == fileName {
+		if code == meta.OK && from.name.Turn() == 0 && from.name.Kind() == naming.File {
 			p.lastLeft.Store(new(from))
 		}
 	}

@@ -19,6 +19,7 @@ type modelService struct {
 	machine *model.Machine
 	began   time.Time
 	round   uint64
+	user    meta.User
 	// random is for the goroutine that serves.
 	random *rand.Rand
 	// mostWaiting, unless it is 0, is how many requests may wait for a round before a session's next is held up.
@@ -46,7 +47,11 @@ type exchange struct {
 type defect struct{ before, after func(*exchange) }
 
 func startService(t testing.TB) *modelService {
-	s := &modelService{store: model.New(), began: time.Now(), random: rand.New(rand.NewPCG(1, 0))}
+	return serveStore(t, model.New(), meta.User{UID: 7, GID: 7})
+}
+
+func serveStore(t testing.TB, store *model.Store, user meta.User) *modelService {
+	s := &modelService{store: store, user: user, began: time.Now(), random: rand.New(rand.NewPCG(1, 0))}
 	s.machine = s.store.NewMachine(0, 0)
 	var serving sync.WaitGroup
 	serving.Go(func() {
@@ -72,7 +77,7 @@ func (s *modelService) Go(request *meta.Request, done func(*meta.Reply, error)) 
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	caller := meta.Caller{Name: "lab", User: meta.User{UID: 7, GID: 7}}
+	caller := meta.Caller{Name: "lab", User: s.user}
 	s.waiting = append(s.waiting, &exchange{call: meta.Call{Caller: caller, Request: *request}, done: done, random: s.random})
 }
 

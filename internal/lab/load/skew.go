@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"ledgerline/internal/lab/naming"
 	"ledgerline/internal/lab/workload"
 )
 
@@ -18,12 +19,12 @@ type skew struct {
 	key    uint64
 
 	hot  []home
-	heat []bool // by dirID
+	heat map[dirID]bool
 }
 
 func newSkew(ns *Namespace, s workload.Skew, key uint64) *skew {
-	spots := uint64(ns.spots.len())
-	k := &skew{Skew: s, zipf: newZipf(s.Zipf, spots), spots: spots, key: key, heat: make([]bool, ns.dirs.len())}
+	spots := uint64(ns.spotCount())
+	k := &skew{Skew: s, zipf: newZipf(s.Zipf, spots), spots: spots, key: key, heat: map[dirID]bool{}}
 	for k.stride = uint64(float64(spots) / math.Phi); gcd(k.stride, spots) != 1; k.stride++ {
 	}
 	k.hot = ns.largest(s.HotDirs)
@@ -45,7 +46,7 @@ func (k *skew) wantsHotDir(random *rand.Rand) bool {
 	return len(k.hot) > 0 && random.Float64() < k.HotDirShare
 }
 
-func (k *skew) isHot(id dirID) bool { return int(id) < len(k.heat) && k.heat[id] }
+func (k *skew) isHot(id dirID) bool { return k.heat[id] }
 
 // hotDir draws a hot directory uniformly.
 func (k *skew) hotDir(random *rand.Rand) home { return k.hot[random.IntN(len(k.hot))] }
@@ -65,7 +66,7 @@ func (k *skew) offset(at time.Duration) offset {
 	if period := k.ShiftEvery.Duration(); period > 0 {
 		shifts = uint64(at / period)
 	}
-	return offset(hash(k.key+shifts) % k.spots)
+	return offset(naming.Hash(k.key+shifts) % k.spots)
 }
 
 // popular draws a spot by its popularity.

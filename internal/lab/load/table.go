@@ -17,6 +17,8 @@ const chunkLen = 1 << 16
 type table[T any] struct {
 	growing sync.Mutex
 	length  atomic.Uint32
+	// skipped is the number of elements at the start that are counted, but not held.
+	skipped uint32
 	_       [64]byte // so that growth does not take the chunks from their readers' caches
 	chunks  [1 << 32 / chunkLen]*[chunkLen]T
 }
@@ -24,6 +26,12 @@ type table[T any] struct {
 func (t *table[T]) len() uint32 { return t.length.Load() }
 
 func (t *table[T]) at(i uint32) *T { return &t.chunks[i/chunkLen][i%chunkLen] }
+
+// skip makes an empty table begin at element n.
+func (t *table[T]) skip(n uint32) {
+	t.skipped = n
+	t.length.Store(n)
+}
 
 // extend adds n zero elements and returns the index of the first.
 func (t *table[T]) extend(n uint32) uint32 {

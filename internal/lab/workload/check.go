@@ -10,22 +10,11 @@ import (
 
 // Check returns everything that is wrong with w.
 func (w *Workload) Check() error {
-	var problems []error
-	need := func(holds bool, format string, args ...any) {
-		if !holds {
-			problems = append(problems, fmt.Errorf(format, args...))
-		}
-	}
+	var problems problemList
+	need := problems.need
 	need(w.Sessions >= 1, "sessions must be at least 1")
 	need(w.Warmup >= 0 && w.Duration > 0, "warmup_s must not be negative, and duration_s must be positive")
-
-	n := w.Namespace
-	need(n.Files >= 1, "namespace.files must be at least 1")
-	need(n.Depth.within(0, meta.MaxDepth), "namespace.depth must ascend, from 0 to at most %d", meta.MaxDepth)
-	need(n.NameLen.within(1, meta.MaxName), "namespace.name_len must ascend, from 1 to at most %d", meta.MaxName)
-	need((n.Depth.Max()+2)*(n.NameLen.Max()+1) <= meta.MaxPath, "namespace: a path could exceed %d bytes", meta.MaxPath)
-	need(Range{n.FilesPerDir.Median, n.FilesPerDir.Max}.within(1, n.FilesPerDir.Max),
-		"namespace.files_per_dir needs 1 <= median <= max")
+	problems = append(problems, w.Namespace.Check())
 
 	need(w.PeakRate() > 0, "rate needs a step above 0")
 	for _, step := range w.Rate {
@@ -49,6 +38,27 @@ func (w *Workload) Check() error {
 	}
 	problems = append(problems, checkFaults(w.Faults)...)
 	return errors.Join(problems...)
+}
+
+// Check returns everything that is wrong with n.
+func (n Namespace) Check() error {
+	var problems problemList
+	need := problems.need
+	need(n.Files >= 1, "namespace.files must be at least 1")
+	need(n.Depth.within(0, meta.MaxDepth), "namespace.depth must ascend, from 0 to at most %d", meta.MaxDepth)
+	need(n.NameLen.within(1, meta.MaxName), "namespace.name_len must ascend, from 1 to at most %d", meta.MaxName)
+	need((n.Depth.Max()+2)*(n.NameLen.Max()+1) <= meta.MaxPath, "namespace: a path could exceed %d bytes", meta.MaxPath)
+	need(Range{n.FilesPerDir.Median, n.FilesPerDir.Max}.within(1, n.FilesPerDir.Max),
+		"namespace.files_per_dir needs 1 <= median <= max")
+	return errors.Join(problems...)
+}
+
+type problemList []error
+
+func (l *problemList) need(holds bool, format string, args ...any) {
+	if !holds {
+		*l = append(*l, fmt.Errorf(format, args...))
+	}
 }
 
 func (r Range) within(least, most int) bool {

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -75,6 +76,16 @@ type Namespace struct {
 type FilesPerDir struct {
 	Median int `json:"median"`
 	Max    int `json:"max"`
+}
+
+// Draw returns the size of a directory other than the largest. Sizes are log-normal.
+func (f FilesPerDir) Draw(random *rand.Rand) int {
+	// The largest directory lies this many deviations above the median.
+	const tailSigmas = 4.5
+	median, most := float64(f.Median), float64(f.Max)
+	sigma := math.Log(most/median) / tailSigmas
+	size := median * math.Exp(sigma*random.NormFloat64())
+	return int(math.Round(max(1, min(size, most))))
 }
 
 // RateStep is the rate from one time until the next step's.

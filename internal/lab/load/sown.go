@@ -1,0 +1,179 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"ledgerline/internal/lab/naming"
+	"ledgerline/internal/lab/sow"
+	"ledgerline/meta"
+)
+
+const (
+	// usedXattr marks the first volume of a share that a run has taken.
+	usedXattr = "user.ledgerline-lab.used"
+	// sampledFiles is about the most that Verify reads back of what a run has left alone.
+	sampledFiles = 1 << 24
+)
+
+// ErrShareUsed says that a share may no longer be as it was sown.
+var ErrShareUsed = errors.New("another run has used it")
+
+// A sown is the part of a namespace that follows from a share. It has the first numbers
+// of files and directories, for which the tables hold nothing. What it lacks is as it was sown.
+type sown struct {
+	share sow.Share
+	// dirs has a *dir for each dirID that has been looked at.
+	dirs sync.Map
+	// heirs has the fileID in each spot whose own file has been replaced.
+	heirs sync.Map
+	// files[i] is guarded by the namespace's locks[i].
+	files [lockCount]sownFiles
+	// sampled is sampledFiles, but in tests.
+	sampled uint32
+}
+
+type sownFiles struct {
+	changed map[fileID]file
+	// held is the one that is locked, and was what it began as. So one that is only read is not remembered.
+	held, was file
+}
+
+// NewSown returns the namespace of a share, counted from 0, of a cluster that was sown by a plan.
+// Its time and memory do not depend on the number of files.
+func NewSown(plan sow.Plan, index int) *Namespace {
+	share := plan.Share(index)
+	ns := newNamespace(Plan{plan.Namespace, plan.Seed, share.Prefix()}, share.Speller)
+	ns.sown = &sown{share: share, sampled: sampledFiles}
+	ns.tree = ns.sown
+	ns.files.skip(share.Files())
+	ns.dirs.skip(share.Dirs())
+	return ns
+}
+
+// TakeShare marks a sown namespace as used, or fails with ErrShareUsed. It must precede the load.
+func (ns *Namespace) TakeShare(ctx context.Context, conn Conn) error {
+	session, err := conn.OpenSession(ctx, time.Minute)
+	if err != nil {
+		return err
+	}
+	defer session.Close(ctx)
+	answered := make(chan error, 1)
+	mark := &meta.Request{Op: meta.OpSetXattr, Path: ns.dirPath(0), Name: usedXattr, Flags: meta.NoReplace}
+	session.Go(mark, func(_ *meta.Reply, err error) { answered <- err })
+	select {
+	case err = <-answered:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if errors.Is(err, meta.Exists) {
+		return ErrShareUsed
+	}
+	if err != nil {
+		return fmt.Errorf("marking %s: %w", mark.Path, err)
+	}
+	return nil
+}
+
+// hasFile and hasDir are false in a namespace that was filled, where s is nil.
+func (s *sown) hasFile(id fileID) bool { return s != nil && uint32(id) < s.share.Files() }
+func (s *sown) hasDir(id dirID) bool   { return s != nil && uint32(id) < s.share.Dirs() }
+
+// hold returns a file whose lock has just been taken. It lasts until release.
+func (s *sown) hold(id fileID) *file {
+	files := &s.files[id%lockCount]
+	f, changed := files.changed[id]
+	if !changed {
+		f = file{inode: uint32(s.share.FileNumber(uint32(id))), dir: s.homeOf(uint32(id)), state: present}
+	}
+	files.held, files.was = f, f
+	return &files.held
+}
+
+func (s *sown) release(id fileID) {
+	files := &s.files[id%lockCount]
+	if files.held == files.was {
+		return
+	}
+	if files.changed == nil {
+		files.changed = map[fileID]file{}
+	}
+	files.changed[id] = files.held
+}
+
+// changedFiles lists the files that are not as they were sown. No load may be running.
+func (s *sown) changedFiles() (ids []fileID) {
+	for i := range s.files {
+		ids = slices.AppendSeq(ids, maps.Keys(s.files[i].changed))
+	}
+	return ids
+}
+
+func (s *sown) dir(id dirID) *dir {
+	known, found := s.dirs.Load(id)
+	if !found {
+		shape := s.share.Dir(uint32(id))
+		d := &dir{depth: uint16(shape.Depth), volume: uint8(shape.Volume)}
+		d.inode.Store(meta.InCell(s.share.Cell(shape.Volume), s.share.DirNumber(uint32(id))))
+		d.entries.Store(int32(shape.Subdirs.Count + shape.Files.Count))
+		d.moveTo(place{dir: dirID(shape.Parent)})
+		known, _ = s.dirs.LoadOrStore(id, d)
+	}
+	return known.(*dir)
+}
+
+func (s *sown) occupant(spot uint32) fileID {
+	heir, replaced := s.heirs.Load(spot)
+	if replaced {
+		return heir.(fileID)
+	}
+	return fileID(spot)
+}
+
+func (s *sown) homeOf(spot uint32) dirID { return dirID(s.share.HomeOf(spot).Dir) }
+
+func (s *sown) largest(n int) (homes []home) {
+	for _, h := range s.share.Largest(n) {
+		homes = append(homes, home{dirID(h.Dir), h.First, h.Count})
+	}
+	return homes
+}
+
+func (s *sown) width(volume, depth int) int { return int(s.share.Level(volume, depth).Count) }
+
+func (s *sown) dirAt(volume, depth, i int) dirID {
+	return dirID(s.share.Level(volume, depth).First) + dirID(i)
+}
+
+// sampleStride is 1 if all is read back. It is odd, so that it favours no place among eight siblings.
+func (s *sown) sampleStride() uint32 { return (s.share.Files()+s.sampled-1)/s.sampled | 1 }
+
+// dirsToVerify returns, in order, the sown directories whose entries a run has written, and an even sample of the rest.
+func (s *sown) dirsToVerify() (ids []dirID) {
+	for id := uint32(0); id < s.share.Dirs(); id += s.sampleStride() {
+		ids = append(ids, dirID(id))
+	}
+	for id, known := range s.dirs.Range {
+		d := known.(*dir)
+		if d.changed.Load() != 0 || d.changing.Load() != 0 {
+			ids = append(ids, id.(dirID))
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+// filesToVerify returns the sown files that a run has changed, and an even sample of those with an attribute.
+func (s *sown) filesToVerify() []fileID {
+	ids := s.changedFiles()
+	for id := uint32(0); id < s.share.Files(); id += s.sampleStride() * naming.XattrEvery {
+		ids = append(ids, fileID(id))
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
