@@ -19,7 +19,7 @@ type Namespace struct {
 	plan  Plan
 	naming.Speller
 	volumeNames [volumeCount]string
-	// tree is filled, unless sown is set.
+	// tree is sown if that is set, and otherwise filled.
 	tree
 	filled layout
 	sown   *sown

@@ -40,6 +40,7 @@ const (
 
 const (
 	turnBits = 13
+	// MaxTurn is the last turn before an owner's names come round again.
 	MaxTurn  = 1<<turnBits - 1
 	nameBits = 2 + 32 + turnBits
 	nameMask = 1<<nameBits - 1
@@ -61,9 +62,14 @@ func Make(kind Kind, owner uint32, turn uint16) Name {
 	return Name(kind)<<(32+turnBits) | Name(owner)<<turnBits | Name(turn&MaxTurn)
 }
 
-func (n Name) Kind() Kind    { return Kind(n >> (32 + turnBits)) }
+// Kind is what the owner is.
+func (n Name) Kind() Kind { return Kind(n >> (32 + turnBits)) }
+
+// Owner is the number of the file or directory.
 func (n Name) Owner() uint32 { return uint32(n >> turnBits) }
-func (n Name) Turn() uint16  { return uint16(n & MaxTurn) }
+
+// Turn is how often the owner has been renamed.
+func (n Name) Turn() uint16 { return uint16(n & MaxTurn) }
 
 // Next is the name that the owner takes when it is renamed.
 func (n Name) Next() Name { return Make(n.Kind(), n.Owner(), n.Turn()+1) }
