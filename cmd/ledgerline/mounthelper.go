@@ -100,7 +100,8 @@ func (m *mounter) mountInBackground(ctx context.Context, dir string, caller int)
 	// Linux would put a second mount over the first.
 	var present unix.Statfs_t
 	if isRunning(identity) && unix.Statfs(dir, &present) == nil && present.Type == unix.FUSE_SUPER_MAGIC {
-		if m.readOnly != (present.Flags&unix.ST_RDONLY != 0) || m.noExec != (present.Flags&unix.ST_NOEXEC != 0) {
+		has := func(flag int64) bool { return present.Flags&flag != 0 }
+		if m.readOnly != has(unix.ST_RDONLY) || m.noExec != has(unix.ST_NOEXEC) || m.sync != has(unix.ST_SYNCHRONOUS) {
 			return fmt.Errorf("%s is already mounted with other options; unmount it first", dir)
 		}
 		return nil

@@ -9,8 +9,8 @@ import (
 	"ledgerline/internal/daemon/gateway/gatewaytest"
 )
 
-// TestAMountsRootIsNotStaleWhileTheFirstCellIsDown is explained in journal/bugs/TE4-stale-root.md.
-func TestAMountsRootIsNotStaleWhileTheFirstCellIsDown(t *testing.T) {
+// TestAMountsRootHasItsTrueTimesWhileTheFirstCellIsDown is explained in journal/bugs/TE4-stale-root.md.
+func TestAMountsRootHasItsTrueTimesWhileTheFirstCellIsDown(t *testing.T) {
 	r := newRig(t)
 	r.addVolume()
 	r.ok(r.mount().write("f", "text"))
@@ -19,6 +19,6 @@ func TestAMountsRootIsNotStaleWhileTheFirstCellIsDown(t *testing.T) {
 	defer r.cell.Gateways[0].Start()
 	got, err := os.Stat(r.mountAs(gatewaytest.Admin, 0).dir)
 	if err == nil && got.ModTime().UnixNano() != want.Mtime {
-		t.Errorf("the root lacks a confirmed change: its mtime is %v", got.ModTime())
+		t.Errorf("the root lacks its true mtime, and has %v", got.ModTime())
 	}
 }

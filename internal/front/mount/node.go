@@ -25,8 +25,6 @@ type node struct {
 	frozen atomic.Bool
 	// vaulted says whether it is in a vault, which no file enters or leaves. It is nil until that is known.
 	vaulted atomic.Pointer[bool]
-	// failed says that a change has failed or been dropped since the last save.
-	failed atomic.Bool
 	// depositor is the process that made the file in a vault, until it opens it again. Otherwise it is 0.
 	depositor atomic.Uint32
 
@@ -37,8 +35,7 @@ type node struct {
 	// scratch holds the draft if there is one, and otherwise the contents named by fetched.
 	scratch *contents.Copy
 	fetched client.Content
-	// savingEarly says that no writer has asked for the save which is under way.
-	savingEarly bool
+	deposit deposit
 	// edits is there exactly while there is a draft.
 	edits *edits
 
@@ -170,6 +167,9 @@ func (n *node) stored() meta.Attr {
 // withDraft returns the attributes as this machine sees them. It needs mu.
 func (n *node) withDraft() meta.Attr {
 	attr := n.attr
+	if n.inode == meta.Root && meta.CellOf(attr.Version) != meta.CellOf(meta.Root) {
+		return asStandIn(attr, n.clock.now())
+	}
 	attr.Mtime = n.times.mtimeOf(&attr)
 	attr.Ctime = n.times.ctime
 	if n.draft == nil || showsLock(&attr) {
@@ -182,6 +182,14 @@ func (n *node) withDraft() meta.Attr {
 		attr.Atime = d.atime
 	}
 	return attr
+}
+
+// asStandIn is for another cell's root, which is shown while the first cell is down. Programs in the other volumes stat the root, so
+// a refusal would break them. The root counts as changed just now, and has the size and links that mean "not counted".
+func asStandIn(root meta.Attr, now int64) meta.Attr {
+	root.Atime, root.Mtime, root.Ctime = now, now, now
+	root.Size, root.Nlink = 0, 1
+	return root
 }
 
 func (n *node) hasDraft() bool {
@@ -270,7 +278,6 @@ func (fs *filesystem) loseDraft(n *node) {
 	}
 	n.discard()
 	n.outdate()
-	n.failed.Store(true)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.stamp() // the contents that this machine shows have changed
