@@ -81,6 +81,7 @@ func upgradeFrom(t *testing.T, name string, machines int) *upgraded {
 	options := cell.Options{Dir: t.TempDir(), Machines: machines, Backup: file}
 	if machines == 0 {
 		u.offline("import", file, "--dir", filepath.Join(options.Dir, "cell"), "--standbys", "1")
+		options.Backup = "" // or the lab would import it again
 	}
 	u.boot(options)
 	u.takeContents(old)
