@@ -70,6 +70,15 @@ func Where(ctx context.Context, c *client.Client) (string, error) {
 	return a.Where, err
 }
 
+// CheckOpen fails with ErrClosed or ErrMoved if the cluster lets nobody save for one of those reasons. It does not reach the store.
+func CheckOpen(ctx context.Context, c *client.Client) error {
+	a, err := assignmentOrNone(ctx, c, 0)
+	if err != nil {
+		return err
+	}
+	return a.checkOpen()
+}
+
 // Open opens the store that the cluster names. If this machine reaches it at another address than
 // the cluster's, where gives that; otherwise it is empty. The client must stay open while blobs are put.
 // A user is refused with ErrStrongKeys if her keys can destroy contents.

@@ -10,6 +10,7 @@ import (
 	"ledgerline/blob"
 	"ledgerline/client"
 	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/internal/tools/health"
 	"ledgerline/meta"
 )
 
@@ -94,6 +95,7 @@ func TestACopyOfAFolderLeavesTheOriginalsStoreAlone(t *testing.T) {
 	a.fails(err, blob.ErrMoved, "opening the store as a user")
 	_, err = a.Put(t.Context(), file, strings.NewReader("late"), 4)
 	a.fails(err, blob.ErrMoved, "saving in the copy")
+	a.expectAlarm(true)
 
 	must(0, a.assign(filepath.Join(copied, "contents")))
 	originals := a.Store
@@ -195,12 +197,25 @@ func TestAnAssignThatWasKilledIsFinishedOrUndoneByTheNext(t *testing.T) {
 		a.fails(a.open(""), blob.ErrClosed, "opening meanwhile")
 		_, err := a.Put(t.Context(), file, strings.NewReader("late"), 4)
 		a.fails(err, blob.ErrClosed, "saving meanwhile")
+		a.expectAlarm(true)
 		if undo {
 			next = old
 		}
 		must(0, a.assign(next))
 		a.Store = must(blob.Open(t.Context(), a.client, ""))
 		a.holds(a.write("f", "again"), "again")
+		a.expectAlarm(false)
+	}
+}
+
+// expectAlarm asks whether `status` and the console would say that the store takes no saves.
+func (a *archive) expectAlarm(want bool) {
+	a.Helper()
+	status, extras, err := health.Read(a.Context(), a.client)
+	must(0, err)
+	alarms := strings.Join(health.Judge(status, extras)[0].Alarms, "; ")
+	if strings.Contains(alarms, "no contents can be saved") != want {
+		a.Errorf("the alarms are %q", alarms)
 	}
 }
 

@@ -29,6 +29,10 @@ The unit comes before `remote-fs-pre.target`, after which systemd puts every net
 
 The server calls `setsid` once it has mounted. After an unmount it used to `statx` its directory, which would have had an automounter mount it again, so that call now has `AT_NO_AUTOMOUNT`.
 
+## The cost
+
+`mount -a` now passes over a mount whose process was killed, as it does for any FUSE file system, while 0.6.0's mounted it again. `mount DIR` still does. A watchdog could unmount the dead one, but writers would then fill the directory beneath, which is worse than `ENOTCONN`.
+
 ## Tests
 
 `TestAnArchiveOnARealCell/fstab` asks libmount as systemd does, and `/automount` puts a FUSE file system in autofs's place. A user's line with `user` was mounted and unmounted in a trial. The fixes were not run under systemd or real autofs.

@@ -16,6 +16,6 @@ The last was built. A deployed machine keeps its name and its spelling, unless t
 Sites that were deployed under two spellings become one at the next `deploy`, which may then move nodes to make up for it.
 
 Hosts go through IDNA and `netip`. `010.0.0.1` is octal to some programs and decimal to others, so it is refused. No resolver is asked: the administrator's may not know the names, or give other answers than the machines'.
-For sites, to take two for one costs only a warning too many, so what parts their words is ignored. Accents are not, since they tell letters apart in many alphabets.
+For sites, to take two for one costs only a warning too many, so what parts their words is ignored. So is whether anything does: the first key kept `dc1` and `DC-1` apart. Accents do count, since they tell letters apart in many alphabets.
 
 Of 29 variants of a cluster file, as editors and people save it, none was misread. Seven were refused with the line or the machine.

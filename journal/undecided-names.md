@@ -19,6 +19,18 @@ They were weighed on paper, and the last was built.
 To adopt, the forward must be replaced in one step, or the name would be free for a moment. No client may move a forward, so the gateway makes one under a random name and renames it.
 An entry that still has its forward needs no voucher, so the volumes of older releases and of backups are found as before. An import leads to an undecided entry, as it does to any stray.
 
+## A drop renames the entry
+
+At first `drop` only removed the forward, and left the entry as a stray. A test on real programs showed a mount that had lived through the recovery still going to that stray: it saved and synced `/g` there, while all others saw a new, empty `/g`.
+A client believes a home that it remembers for as long as the entry is there, and asks no other cell.
+
+| Option | Verdict |
+|---|---|
+| Clients forget their homes at a leap | One that is cut off from the cell that leapt does not hear of it, and that of 0.6.0 never would. |
+| Rename the entry before the name is freed | Chosen. Every client's memory is then seen to be outdated. The entry can also be reached and removed, and `fsck` passes again. A locked entry can only be adopted. |
+
+`adopt --cell` does the same to the other cells' entries. A mount used to retry an undecided name for 30 s, as it does any refusal, so that `ls -l` of its root hung. It now fails at once.
+
 ## The cost
 
 The list of strays is gone, and with it a walk for each top-level file outside the first cell. An administrator must decide on each stray again after each recovery that may have lost writes, and on each top-level file whose forward was lost.

@@ -53,7 +53,7 @@ func advise(err error) error {
 	var code meta.Code
 	var refusal meta.Refusal
 	switch {
-	case errors.As(err, new(advised)):
+	case errors.As(err, new(advised)), errors.Is(err, client.ErrUndecided):
 		return err
 	case errors.Is(err, archive.ErrNotInTrash):
 		return fmt.Errorf("%w; `ledgerline trash` lists what can be brought back", err)

@@ -1,6 +1,10 @@
 package main
 
-import "github.com/spf13/cobra"
+import (
+	"cmp"
+
+	"github.com/spf13/cobra"
+)
 
 func init() {
 	cmd := &cobra.Command{Use: "volumes", Short: "Show the cell of each top-level entry", GroupID: operatorGroup, Args: cobra.NoArgs}
@@ -26,14 +30,27 @@ func adoptCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	cell := cmd.Flags().String("cell", "", "the cell whose entry is meant, if several have one")
-	return reading(cmd, func(in *invocation) error { return about(in.args[0], in.AdoptVolume(in.ctx, in.args[0], *cell)) })
+	return reading(cmd, func(in *invocation) error {
+		renamed, err := in.AdoptVolume(in.ctx, in.args[0], *cell)
+		return cmp.Or(about(in.args[0], err), printRenamed(in, renamed))
+	})
 }
 
 func dropCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "drop PATH",
-		Short: "Free a name that a recovery has left undecided, and leave its entry a stray",
+		Short: "Free a name that a recovery has left undecided, and give its entry another",
 		Args:  cobra.ExactArgs(1),
 	}
-	return reading(cmd, func(in *invocation) error { return about(in.args[0], in.DropVolume(in.ctx, in.args[0])) })
+	return reading(cmd, func(in *invocation) error {
+		renamed, err := in.DropVolume(in.ctx, in.args[0])
+		return cmp.Or(about(in.args[0], err), printRenamed(in, renamed))
+	})
+}
+
+func printRenamed(in *invocation, paths []string) (err error) {
+	for _, path := range paths {
+		err = cmp.Or(err, in.out.record(map[string]string{"renamed_to": path}, "an entry of that name is now "+printable(path)))
+	}
+	return err
 }

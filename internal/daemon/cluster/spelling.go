@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/netip"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -23,7 +24,8 @@ var (
 	// numeric matches what some programs take for an IPv4 address, such as 127.1 or 0x7f000001.
 	numeric = regexp.MustCompile(`^(\d+|0x[0-9a-f]*)(\.(\d+|0x[0-9a-f]*))*$`)
 	// padded matches a number that its leading zeros leave the same, whether or not they make it octal.
-	padded = regexp.MustCompile(`\b0+([0-7])\b`)
+	padded      = regexp.MustCompile(`\b0+([0-7])\b`)
+	endsInDigit = regexp.MustCompile(`\p{Nd}$`)
 )
 
 // tidy undoes what cannot be seen: other Unicode forms of a letter, characters of no width, and surrounding space.
@@ -66,19 +68,26 @@ func usualHost(typed string) (string, error) {
 // hostKey is the same for all spellings of a host. It asks no resolver, whose answer may differ on each machine.
 func hostKey(spelt string) string {
 	host, _ := usualHost(spelt) // one that has none is only itself
-	if host == "localhost" {
+	if slices.Contains([]string{"localhost", "localhost.localdomain", "::1"}, host) {
 		return "127.0.0.1"
 	}
 	return cmp.Or(host, spelt)
 }
 
-// siteKey is the same for all spellings of a site, whatever parts its words.
+// siteKey is the same for all spellings of a site, whatever parts its words, if anything does.
 func siteKey(spelt string) string {
 	folded := norm.NFKC.String(cases.Fold().String(tidy(spelt)))
 	words := strings.FieldsFunc(folded, func(r rune) bool {
 		return unicode.IsSpace(r) || unicode.In(r, unicode.Dash, unicode.Pc, unicode.Terminal_Punctuation, unicode.Quotation_Mark)
 	})
-	return strings.Join(words, " ")
+	var key string
+	for _, word := range words {
+		if endsInDigit.MatchString(key) && unicode.IsDigit([]rune(word)[0]) {
+			key += " " // rack 1-12 is not rack 11-2
+		}
+		key += word
+	}
+	return key
 }
 
 // settleHost gives a machine its host and its name. One that is deployed keeps the spelling that it has, since another would count

@@ -44,7 +44,7 @@ func TestOneHostIsNeverTwoMachines(t *testing.T) {
 			}
 		}
 	}
-	for _, refused := range []string{"127.0.0.1", "127.1", "2130706433", "0x7f.0.0.1", "010.0.0.1", "a..b", "a b", "a:7000", " ", "."} {
+	for _, refused := range []string{"127.0.0.1", "[::1]", "localhost.localdomain", "127.1", "2130706433", "0x7f.0.0.1", "010.0.0.1", "a..b", "a b", "a:7000", " ", "."} {
 		_, err := readMachines(t, nil, "localhost||a", refused+"||b")
 		if err == nil {
 			t.Errorf("%q is taken for a machine beside localhost", refused)
@@ -60,6 +60,15 @@ func TestOneSiteIsNeverTwo(t *testing.T) {
 	for i, h := range p.Hosts {
 		if (h.Site == "Zürich Süd") != (i < 4) {
 			t.Errorf("%s is in %q", h.Name, h.Site)
+		}
+	}
+}
+
+func TestWordsThatRunTogetherAreTheSameSite(t *testing.T) {
+	for pair, isOne := range map[[2]string]bool{{"dc1", "DC-1"}: true, {"us east", "USEast"}: true, {"r1-12", "R 1.12"}: true, {"r1-12", "r11-2"}: false} {
+		p, err := readMachines(t, nil, "a|"+pair[0], "b|"+pair[1])
+		if err != nil || (p.Hosts[0].Site == p.Hosts[1].Site) != isOne {
+			t.Errorf("%q are read as %+v, %v", pair, p, err)
 		}
 	}
 }

@@ -111,7 +111,8 @@ var haste atomic.Int64
 func persist(try func() (*meta.Reply, error)) (*meta.Reply, error) {
 	for deadline := time.Now().Add(Patience - time.Duration(haste.Load())); ; time.Sleep(rand.N(longestRest)) {
 		reply, err := try()
-		if !isRefusal(err) || time.Now().After(deadline) {
+		awaitsOperator := errors.Is(err, client.ErrUndecided)
+		if !isRefusal(err) || awaitsOperator || time.Now().After(deadline) {
 			return reply, err
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"ledgerline/blob"
+	"ledgerline/client"
 	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/meta"
 )
@@ -183,5 +184,16 @@ func startWithoutTheFirstCell(t *testing.T, paused bool) {
 		r.ok(flock(r.open(m.path("v/lock of "+caller.Name)), unix.LOCK_EX))
 		r.ok(m.write("v/"+caller.Name, "text"))
 		r.holds(m.path("v/root"), "text")
+	}
+}
+
+func TestAnUndecidedNameIsRefusedWithoutRetries(t *testing.T) {
+	tries := 0
+	_, err := persist(func() (*meta.Reply, error) {
+		tries++
+		return nil, client.ErrUndecided
+	})
+	if tries != 1 || err != client.ErrUndecided {
+		t.Errorf("%d tries gave %v", tries, err)
 	}
 }

@@ -49,6 +49,9 @@ func Judge(status *client.Status, extras Extras) []Cell {
 		c.addNotices()
 		c.addBadFiles(i, extras.Contents)
 		c.addGaps(extras, Answers(status.Cells[0]))
+		if extras.Closed != nil {
+			c.alarm("no contents can be saved: %v; unless `ledgerline store set` is running, run it", extras.Closed)
+		}
 		c.conclude()
 	}
 	return cells

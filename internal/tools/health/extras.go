@@ -3,11 +3,13 @@ package health
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
 
+	"ledgerline/blob"
 	"ledgerline/client"
 	"ledgerline/client/archive"
 )
@@ -21,6 +23,8 @@ type Extras struct {
 	// Doubt says why Contents could not be read.
 	Doubt error
 	Trash []archive.TrashSum
+	// Closed says why the store takes no saves, or is nil. The first cell is closed first and opened last, so it speaks for all.
+	Closed error
 }
 
 // Read takes the picture of the cells last, so that it is fresh however long the extras took.
@@ -47,10 +51,20 @@ func ReadExtras(ctx context.Context, c *client.Client, status *client.Status) (e
 	asking.Go(func() { extras.Trash = archive.SumTrash(ctx, c, status) })
 	extras.Doubt = fmt.Errorf("%s, which keeps them, did not answer", status.Cells[0].Name)
 	if Answers(status.Cells[0]) {
+		asking.Go(func() { extras.Closed = whyClosed(ctx, c) })
 		extras.Contents, extras.Doubt = archive.History(ctx, c)
 	}
 	asking.Wait()
 	return extras, slices.ContainsFunc(status.Cells, Answers)
+}
+
+// whyClosed passes over a read that fails, since Doubt tells of a first cell that does not answer.
+func whyClosed(ctx context.Context, c *client.Client) error {
+	err := blob.CheckOpen(ctx, c)
+	if errors.Is(err, blob.ErrClosed) || errors.Is(err, blob.ErrMoved) {
+		return err
+	}
+	return nil
 }
 
 // Answers reports whether a cell gives voted replies.
