@@ -21,7 +21,7 @@ So one thread makes a mount namespace, binds the loop device over `client.toml` 
 `fsconfig` would have spared the move, but takes at most 255 bytes of source.
 
 A line without `_netdev`, or a bare `mount -t ledgerline`, has the same fault. The helper cannot note the option itself: by our memory of libmount, mount(8) then keeps that note and drops its own.
-So the server waits for mount(8) to end, and has a fake remount add the option. That is for root only, and comes some milliseconds after the command has returned.
+So the server waits for mount(8) to end, and has a fake remount add the option. That is for root only, and comes some milliseconds after the command has returned. If the mount has gone by then, the note names no source, and spoilt the next mount's. So the helper first drops a note on a directory on which nothing is mounted.
 
 ## The rest
 

@@ -106,6 +106,9 @@ func (m *mounter) mountInBackground(ctx context.Context, dir string, caller int)
 		}
 		return nil
 	}
+	if caller != 0 {
+		dropLeftNote(dir)
+	}
 	args := append(identity, "--"+sourceFlag+"="+clientConfigPath, fmt.Sprintf("--%s=%d", callerFlag, caller))
 	return m.startServer(ctx, append(args, "--sloppy", "--options="+strings.Join(m.options, ",")))
 }

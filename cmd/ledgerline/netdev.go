@@ -23,6 +23,17 @@ func (m *mounter) lacksNetdev() bool {
 	return os.Geteuid() == 0 && string(caller) == "mount\n" && !slices.Contains(mountOption.FindAllString(strings.Join(m.options, ","), -1), "_netdev")
 }
 
+// dropLeftNote removes the note that noteNetdev leaves if its mount is unmounted at once. That names no
+// source, and so matches no mount, but mount(8) would put the next mount's _netdev into it.
+func dropLeftNote(dir string) {
+	var stat unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, dir, unix.AT_STATX_DONT_SYNC|unix.AT_NO_AUTOMOUNT, 0, &stat)
+	if err != nil || stat.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0 {
+		return // a note would be that of what is mounted there
+	}
+	_ = exec.Command("/bin/umount", "--fake", "--internal-only", "--no-canonicalize", dir).Run() // there is seldom one
+}
+
 // noteNetdev waits for the helper's caller to end. If mount(8) found a note, it would leave out the options that only it knows.
 func noteNetdev(caller int, dir string) error {
 	ended, err := unix.PidfdOpen(caller, 0)

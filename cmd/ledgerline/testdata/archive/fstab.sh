@@ -62,6 +62,7 @@ done
 
 # A line that lacks _netdev gets it, and keeps the rest.
 for kept in rw x-kept; do
+	echo "TARGET=$PWD/rw OPTS=_netdev" >utab # as a mount leaves it that was unmounted at once
 	mount -t ledgerline -o "$kept,log=$PWD/log" "$config" rw
 	eventually is_noted _netdev
 	is_noted "$kept"
