@@ -10,7 +10,7 @@ Those on the client and the gateway have [their own file](bugs/leads-on-the-clie
 - **Rules 7.** Of two counts of one volume at once, the first can end the other's feed. An `Unhold` during which another hold is placed gives `OUTCOME_UNKNOWN`. `put` cannot see that a file with no digest is abandoned until its dead writer's session has ended. A large setting of the root can still be refused for a full trash.
 - **Monitors.** The only one that reaches a majority may still not be elected in [three cases](bugs/RT2-the-only-electable-monitor-lagged.md). The first log after `recover`, and a refill's first batch, are not masked.
 - **Certificates.** After `admit --accept-loss` the cell serves for a moment before the noted revocations are repeated, and they are repeated only with the deployment's own configuration. A revoked administrator's `admit` is taken if every monitor that holds the revocation is away.
-- **Deployments.** A warden of 0.5.0 can still offer a layout from before a recovery (R19c). A stale copy of the folder that reaches no warden can undo a setting.
+- **Deployments.** A warden of 0.5.0 can still offer a layout from before a recovery (R19c). A stale copy of the folder that reaches no warden can undo a setting: with every warden stopped, a plain `deploy` of the old cluster file wrote the old `rotate_every`, and the wardens started on it.
 
 ## What the manual admits
 
