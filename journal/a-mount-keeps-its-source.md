@@ -21,13 +21,17 @@ So one thread makes a mount namespace, binds the loop device over `client.toml` 
 `fsconfig` would have spared the move, but takes at most 255 bytes of source.
 
 A line without `_netdev`, or a bare `mount -t ledgerline`, has the same fault. The helper cannot note the option itself: by our memory of libmount, mount(8) then keeps that note and drops its own.
-So the server waits for mount(8) to end, and has a fake remount add the option. That is for root only, and comes some milliseconds after the command has returned.
+So the server waits for mount(8) to end, and has a fake remount add the option. That is for root only, and comes some milliseconds after the command has returned. If the mount has gone by then, the note names no source, and spoilt the next mount's. So the helper first drops a note on a directory on which nothing is mounted.
 
 ## The rest
 
 The unit comes before `remote-fs-pre.target`, after which systemd puts every network mount. The cost is a cycle if the warden's own data is on such a mount, for which INSTALL.md gives the way out. Machines that are shut down together cannot be ordered from here.
 
 The server calls `setsid` once it has mounted. After an unmount it used to `statx` its directory, which would have had an automounter mount it again, so that call now has `AT_NO_AUTOMOUNT`.
+
+## The cost
+
+`mount -a` now passes over a mount whose process was killed, as it does for any FUSE file system, while 0.6.0's mounted it again. `mount DIR` still does. A watchdog could unmount the dead one, but writers would then fill the directory beneath, which is worse than `ENOTCONN`.
 
 ## Tests
 
