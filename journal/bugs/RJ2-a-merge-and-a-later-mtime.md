@@ -61,3 +61,15 @@ A `touch` after a save without a list leaves the mtime equal to the ctime, and s
 A save by a mount of 0.6.0 that replaces a file has neither a list nor the mark, so its time now stands, as on a local disk.
 
 Tests: `TestAMergeKeepsARecentMtimeThatWasSetAfterAnySave` and `TestAMergeKeepsTheTimeOfATouchAfterARewrite`, which replace the script.
+
+## The third fix, attacked
+
+Seven orders of writes, closes and `utimes` were run on three kinds of save, beside a new mount and one of 0.6.0. Two gave an mtime from before the last write, which hides that from `make`.
+
+- A mount of 0.6.0 wrote first and saved first. Its time lacked the mark, and so passed for one that was set. A recent time from before this mount's write now gives way, if contents were replaced without a list and it is no whole microsecond.
+- A new file's mtime was set, this mount wrote, and then the file was saved. A first save now has a list if its mtime was set over 0.1 s before. `cp -p`, `tar` and `rsync` seldom take so long.
+
+Test: `TestAMergeGivesNoMtimeFromBeforeItsOwnWrite`.
+
+What remains takes a save without a list: a `touch` after it is replaced with a later present, and a time that came with it counts as set at the save. The known test `TestAMergeKeepsTheTimeOfATouchAfterAFirstSave` shows the first.
+A list for every save would end both between mounts, at twice the objects for nearly every file. Other clients store none.

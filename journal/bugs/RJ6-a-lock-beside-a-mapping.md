@@ -42,3 +42,13 @@ A locker with two descriptors of the file was taken to have inherited the reader
 A mapping still moves when its own machine writes the file, or locks it through the same view. Linux has one set of pages for a view, and processes on one machine must see each other's writes, as on a local disk.
 
 `TestAnotherProcessesLockTearsNoMappingAndNoReadByOffset` now has those cases, and replaces the script.
+
+## The second fix, attacked
+
+A lock still tore the mapping of a child of the opener, since only the opener's mappings were looked at. It also tore any mapping if the locker had mapped the newer version.
+
+If no opener maps the older version, the mount now looks at every process. That is one pass over `/proc`, for a lock that finds only bystanders on an older version. Root's mount asks `map_files` which version the locker's mappings are of. No other may.
+
+Tests: `TestALockTearsNoMappingOfAChildOfTheOpener` and `TestALockerThatMapsTheNewerVersionTearsNoMappingOfTheOlder`.
+
+The known test `TestALockTearsNoMappingThatSharesTheLockersPages` shows what remains. The locker must see the newer version, a descriptor cannot be given other pages, and a mapping can be given no error but SIGBUS. To refuse the lock would let any idle mapping stop SQLite.

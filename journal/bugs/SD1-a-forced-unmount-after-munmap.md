@@ -29,3 +29,12 @@ The same look keeps `umount -f -l` from saving a mapping that is still being wri
 A writer that dies of the abort before that look has the pages saved that Linux had already handed over. Linux sends the same requests for `munmap` as for a death, and a writer that is killed a moment earlier leaves the same, as on a disk. A vault takes such a file for a part if the mount can see that its writer was killed.
 
 Test: `TestAForcedUnmountSavesWhatWasUnmappedAndNothingThatIsMapped`, which replaces the script.
+
+## Attacked
+
+The writer that dies of the abort proved to be the usual case. A mount was paused for 1.6 s while a linker wrote, and `umount -f` gave that SIGBUS. Its first page replaced the saved file, and the mount exited 0, in 4 of 4 tries. 0.6.0 did so in 3 of 4. Without the pause the mount looked first, in 10 of 10.
+
+From a handle's first mapped write on, the mount now watches its opener and the last process to have faulted a page in. The writes are not saved if either was killed, or is gone while the mount is busy, since a program may catch the signal and exit.
+That costs two pidfds for such a handle. A writer that is neither of the two, or that the mount cannot see, still counts as finished once it is dead.
+
+Test: `TestAForcedUnmountSavesNothingOfAMappingThatItKills`.

@@ -43,3 +43,18 @@ Ending the session at once was rejected, since it costs all other users their lo
 What the locker's own process wrote through a mapping of another file, and cannot be saved, is dropped, and the unlock fails. It used to be saved later. Another process's is still tried again: nothing shows that the lock guards it, and nobody could be told of the loss.
 
 Tests: those of `attempts_test.go`, and `TestALockFileIsNotGivenUpInSilenceBeforeWhatWasMappedIsSaved`.
+
+## The second fix, attacked
+
+The drop lost writes that 0.6.0 kept, when the store was away for 2 s. A lock that ended by `close` or exit told nobody, and an unlock dropped the writes of a mapping that was still in use.
+
+| Option | Verdict |
+|---|---|
+| Try again later, as 0.6.0 did. | The save lands under the next holder's lock. |
+| Have the `close` wait. | A process could not exit while its quota is full. |
+| End the lock here, and keep its lease until the file is saved. | Chosen. This machine shows the unsaved changes, so only others need wait. |
+
+Only the opener's own unlock still drops, and only what nobody has open or mapped. The lease is also kept for a file that another process of the user opened under the lock, which ends that remainder for `flock(1)`.
+To keep it for all of the user's files would let one that is over its quota stop each of her locks on every other machine.
+
+Tests: `TestALockThatNobodyCanBeToldAboutLastsUntilWhatWasMappedIsSaved` and `TestAFailedUnlockDropsNothingThatIsStillMapped`.

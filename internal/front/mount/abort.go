@@ -3,10 +3,10 @@ package mount
 import (
 	"cmp"
 	"errors"
-	"os"
 	"slices"
-	"strconv"
 	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
 )
 
 // This file is about the files that are still open, as far as the mount has heard, when the kernel ends the connection.
@@ -27,7 +27,7 @@ func (m *Mount) releaseClosedFiles() (err error) {
 	for _, h := range open {
 		h.released.Store(true)
 		h.view.endWriting()
-		held[h] = held[h] || h.writes() && (!h.mayBeClosed.Load() || m.fs.isHeldByAnybody(h.node))
+		held[h] = held[h] || h.writes() && (!h.mayBeClosed.Load() || m.fs.isHeldByAnybody(h.node) || h.mayHaveDiedOfAbort(isBusy))
 		// Only mappings write after the last close. So on a busy mount no other file has anything left that is worth the risk of a hidden holder.
 		mayBeHeld := h.writes() && isBusy && (h.process == 0 || !h.unreported.Load())
 		if held[h] || mayBeHeld {
@@ -66,11 +66,29 @@ func (fs *filesystem) staysOnItsDirectory() bool {
 
 // isHeldByAnybody also finds a child that has inherited a descriptor or a mapping.
 func (fs *filesystem) isHeldByAnybody(n *node) bool {
-	entries, _ := os.ReadDir("/proc") // it may show none
-	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
-		process, err := strconv.ParseUint(entry.Name(), 10, 32)
-		return err == nil && fs.holdsForWriting(uint32(process), n)
-	})
+	return anyProcess(func(process uint32) bool { return fs.holdsForWriting(process, n) })
+}
+
+// watchMappers follows a write through a mapping. Whoever has faulted a page in may be a child of the opener. It needs the work lock.
+func (h *handle) watchMappers() {
+	if h.mappers == nil {
+		h.mappers = []*watchedProcess{watchProcess(h.process), watchProcess(processOf(fuse.Caller{Pid: h.reader.Load()}))}
+	}
+}
+
+// forgetMappers needs the work lock.
+func (h *handle) forgetMappers() {
+	for _, p := range h.mappers {
+		p.forget()
+	}
+	h.mappers = nil
+}
+
+// mayHaveDiedOfAbort reports whether a mapping may have ended only because its next fault gave SIGBUS. A program may catch that and exit.
+func (h *handle) mayHaveDiedOfAbort(isBusy bool) bool {
+	h.node.work.Lock()
+	defer h.node.work.Unlock()
+	return h.unreported.Load() && slices.ContainsFunc(h.mappers, func(p *watchedProcess) bool { return p.wasKilled() || isBusy && p.isGone() })
 }
 
 // holdsForWriting reports whether a process has a descriptor or a mapping through which it can write a file.

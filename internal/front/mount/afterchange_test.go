@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/internal/front/mount/mounttest"
+	"ledgerline/meta"
 )
 
 func (r *rig) awaitAsking(m *Mount, file *os.File) {
@@ -200,5 +202,41 @@ func TestAMergeKeepsTheTimeOfATouchAfterARewrite(t *testing.T) {
 	r.ok(mine.Close())
 	if after := must(os.Stat(there.path("f"))).ModTime(); !after.Equal(theirs) {
 		t.Errorf("it was dated %v, and is now %v", theirs, after)
+	}
+}
+
+func TestAMergeGivesNoMtimeFromBeforeItsOwnWrite(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	for name, begin := range map[string]func(name string) (save func()){
+		"set long before a first save": func(name string) func() {
+			other := r.open(there.path(name))
+			must(other.WriteString("BB"))
+			r.ok(os.Chtimes(other.Name(), time.Time{}, time.Unix(1e9, 0)))
+			time.Sleep(promptSave)
+			return func() { r.ok(other.Close()) }
+		},
+		"written by a client that stores no list": func(name string) func() {
+			r.ok(here.write(name, "...."))
+			written := time.Now().Truncate(time.Microsecond).Add(1)
+			return func() {
+				content := must(r.store.Put(r.Context(), must(r.client.Stat(r.Context(), name)), strings.NewReader("BB"), 2))
+				must(r.session.Do(r.Context(), &meta.Request{
+					Op: meta.OpSetAttr, Path: name, Set: meta.SetContent | meta.SetMtime,
+					Size: content.Size, Digest: content.Digest, Value: content.Locator, Mtime: written.UnixNano(),
+				}))
+			}
+		},
+	} {
+		save := begin(name)
+		mine := r.openWith(here.path(name), os.O_WRONLY|os.O_APPEND)
+		must(mine.WriteString("A"))
+		written := must(mine.Stat()).ModTime()
+		r.awaitAsking(here, mine)
+		save()
+		r.ok(mine.Close())
+		if after := must(os.Stat(there.path(name))).ModTime(); after.Before(written) {
+			t.Errorf("%s: it was written at %v, and is dated %v", name, written, after)
+		}
 	}
 }

@@ -61,6 +61,15 @@ func (p *watchedProcess) wasKilled() bool {
 	return err == nil && info.Mask&unix.PIDFD_INFO_EXIT != 0 && unix.WaitStatus(info.Exit_code).Signaled()
 }
 
+// isGone is true as soon as the process has given up its memory.
+func (p *watchedProcess) isGone() bool {
+	if p == nil {
+		return false
+	}
+	_, err := os.Readlink(fmt.Sprintf("/proc/%d/exe", p.id))
+	return err != nil
+}
+
 func (p *watchedProcess) forget() {
 	if p != nil && p.descriptor >= 0 {
 		unix.Close(p.descriptor)

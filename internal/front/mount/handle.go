@@ -83,6 +83,10 @@ type handle struct {
 	leastEnd uint64
 	// unreported says that mappings have written since its last close or fsync. It is changed under the work lock.
 	unreported atomic.Bool
+	// mappers are the processes that are likeliest to have made those writes. The work lock guards it.
+	mappers []*watchedProcess
+	// since is the number that its open has among the attempts.
+	since uint64
 	// mayBeClosed says that a close has followed its open, and every call that has changed the file through it.
 	mayBeClosed atomic.Bool
 	// released says that the kernel has released it.
@@ -278,6 +282,7 @@ func (fs *filesystem) handOver(h *handle) uint64 {
 		h.view.fills = fills{} // no write is under way
 	}
 	h.mayMap = h.access == meta.Read|meta.Write
+	h.since = fs.cell.attempts.skip()
 	return fs.handles.add(h)
 }
 
@@ -543,6 +548,7 @@ func (fs *filesystem) detach(h *handle) (err error) {
 	n.removeHandle(h)
 	h.view.restIfClosed()
 	h.keepFormer(nil)
+	h.forgetMappers()
 	successor := slices.IndexFunc(n.handles, (*handle).writes)
 	h.noteRelease()
 	fs.dropIfGivenUp(h)

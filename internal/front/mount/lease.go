@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,6 +34,8 @@ type lease struct {
 	released chan struct{}
 	// renewedAt is when the grant, or the last renewal that succeeded, was sent, by uptime.Now.
 	renewedAt atomic.Int64
+	// unsaved has as its keys the handles whose mapped writes it is to outlast.
+	unsaved sync.Map
 }
 
 func (l *lease) isLost() bool     { return isClosed(l.lost) }
@@ -143,18 +146,25 @@ func (fs *filesystem) releaseUnused(candidates, inUse locks) (lost bool) {
 		used[l.lease] = true
 	}
 	for _, l := range candidates.leases() {
-		if used[l] {
-			continue
+		switch {
+		case used[l]:
+		case l.guardsUnsaved():
+			go fs.releaseOnceSaved(l)
+		default:
+			lost = fs.releaseLease(l) || lost
 		}
-		close(l.released)
-		err := l.send(meta.OpRelease)
-		if err != nil {
-			fs.cell.giveUp(l, err)
-			l.acknowledgeLoss()
-			lost = true
-			continue
-		}
-		fs.cell.leases.remove(l)
 	}
 	return lost
+}
+
+func (fs *filesystem) releaseLease(l *lease) (mayBeLost bool) {
+	close(l.released)
+	err := l.send(meta.OpRelease)
+	if err != nil {
+		fs.cell.giveUp(l, err)
+		l.acknowledgeLoss()
+		return true
+	}
+	fs.cell.leases.remove(l)
+	return false
 }

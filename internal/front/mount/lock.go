@@ -38,6 +38,8 @@ type lock struct {
 	handle *handle
 	// ofDescription says that it may be an F_OFD lock, which outlasts every close.
 	ofDescription bool
+	// byClose says that it is a request that comes with a close, whose result a program that exits never sees.
+	byClose bool
 	// since is the number of the last attempt to begin before its owner had any lock on the file.
 	since uint64
 	// lease keeps other machines out. It covers at least the span, in at least the mode.

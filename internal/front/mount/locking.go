@@ -147,7 +147,7 @@ func (fs *filesystem) unlockAll(h *handle, owner lockOwner) error {
 	if len(h.node.heldLocks().of(owner)) == 0 {
 		return nil
 	}
-	return fs.setLock(lock{owner: owner, span: span{0, endOfFile}, mode: unlocked, handle: h})
+	return fs.setLock(lock{owner: owner, span: span{0, endOfFile}, mode: unlocked, handle: h, byClose: true})
 }
 
 // setLock makes one try to take, change or give up a lock.
@@ -158,7 +158,7 @@ func (fs *filesystem) setLock(request lock) error {
 	saves := weakened.any(lock.guardsWrites)
 	var unsaved error
 	if saves {
-		unsaved = fs.saveBeforeUnlock(weakened)
+		unsaved = fs.saveBeforeUnlock(weakened, request.byClose)
 		fs.collectMappedWrites(n)
 	}
 	if unsaved != nil && request.mode != unlocked {
@@ -303,7 +303,7 @@ func (fs *filesystem) unlockHandle(h *handle) error {
 	}
 	fs.cell.awaitAttempts(own, true)
 	if own.any(lock.guardsWrites) {
-		_ = fs.saveBeforeUnlock(own) // nobody waits for a release, and that file's own keeps trying
+		_ = fs.saveBeforeUnlock(own, true) // nobody waits for a release, and that file's own keeps trying
 		fs.collectMappedWrites(n)
 	}
 	defer fs.forgetLostLeases()

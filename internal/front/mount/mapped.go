@@ -138,6 +138,7 @@ func (fs *filesystem) writePages(h *handle, data []byte, offset int64) {
 	}
 	for _, mapper := range mappers {
 		mapper.unreported.Store(true)
+		mapper.watchMappers()
 	}
 	if h.failure != nil {
 		fail(mappers, h.failure)

@@ -40,7 +40,9 @@ func serveMapping() {
 		}
 		switch order {
 		case "open": // in place of descriptor 3, after a "close"
-			err = openAsThird(text)
+			err = openAsThird(text, unix.O_RDWR)
+		case "openToRead":
+			err = openAsThird(text, unix.O_RDONLY)
 		case "close":
 			_ = unix.Munmap(mapping) // there may be none
 			mapping = nil
@@ -73,8 +75,8 @@ func serveMapping() {
 	}
 }
 
-func openAsThird(path string) error {
-	fd, err := unix.Open(path, unix.O_RDWR, 0)
+func openAsThird(path string, flags int) error {
+	fd, err := unix.Open(path, flags, 0)
 	if err != nil || fd == 3 {
 		return err
 	}
@@ -87,6 +89,7 @@ func openAsThird(path string) error {
 type mapper struct {
 	orders  io.Writer
 	answers *bufio.Reader
+	cmd     *exec.Cmd
 }
 
 func (r *rig) mapper(file *os.File) mapper {
@@ -94,11 +97,13 @@ func (r *rig) mapper(file *os.File) mapper {
 	cmd.Env = append(os.Environ(), mapperVariable+"=1", "GORACE=atexit_sleep_ms=0")
 	cmd.ExtraFiles = []*os.File{file}
 	orders := must(cmd.StdinPipe())
-	m := mapper{orders, bufio.NewReader(must(cmd.StdoutPipe()))}
+	m := mapper{orders, bufio.NewReader(must(cmd.StdoutPipe())), cmd}
 	r.ok(cmd.Start())
 	r.Cleanup(func() {
 		orders.Close()
-		r.ok(cmd.Wait())
+		if cmd.ProcessState == nil { // or else it was killed
+			r.ok(cmd.Wait())
+		}
 	})
 	r.ok(m.order("start", 0, "-"))
 	return m
@@ -112,6 +117,11 @@ func (m mapper) order(order string, number int, text string) error {
 		return errno
 	}
 	return err
+}
+
+func (m mapper) kill() {
+	_ = m.cmd.Process.Kill() // it has no other way to end
+	_ = m.cmd.Wait()         // it reports the signal
 }
 
 func (m mapper) mmap(length int) error               { return m.order("map", length, "-") }

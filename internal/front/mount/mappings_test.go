@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"ledgerline/internal/front/mount/mounttest"
 )
 
 func TestAnotherProcessesLockTearsNoMappingAndNoReadByOffset(t *testing.T) {
@@ -58,4 +60,33 @@ func TestALockedFileThatAWriterHasMappedOpensOnlyByName(t *testing.T) {
 		r.want(err, syscall.ESTALE)
 		must(os.ReadFile(writer.Name()))
 	})
+}
+
+func TestALockTearsNoMappingOfAChildOfTheOpener(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	r.ok(there.write("f", strings.Repeat("1", 2*page)))
+	mapping := r.mapper(r.openWith(here.path("f"), os.O_RDONLY))
+	r.ok(mapping.mmap(2 * page))
+	r.ok(mapping.order("expect", 0, "1"))
+	r.ok(there.write("f", strings.Repeat("2", 2*page)))
+	r.ok(exec.Command("flock", "-s", here.path("f"), "true").Run())
+	r.ok(mapping.order("expect", page, "1"))
+}
+
+func TestALockerThatMapsTheNewerVersionTearsNoMappingOfTheOlder(t *testing.T) {
+	mounttest.NeedRoot(t, "to see which version a mapping is of")
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	r.ok(there.write("f", strings.Repeat("1", 2*page)))
+	mapping := r.mapper(r.open(os.DevNull))
+	r.ok(mapping.order("drop", 0, "-"))
+	r.ok(mapping.order("openToRead", 0, here.path("f")))
+	r.ok(mapping.mmap(2 * page))
+	r.ok(mapping.order("expect", 0, "1"))
+	r.ok(there.write("f", strings.Repeat("2", 2*page)))
+	locker := r.openWith(here.path("f"), os.O_RDONLY)
+	defer unix.Munmap(must(unix.Mmap(int(locker.Fd()), 0, page, unix.PROT_READ, unix.MAP_SHARED)))
+	r.ok(flock(locker, syscall.LOCK_SH))
+	r.ok(mapping.order("expect", page, "1"))
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"syscall"
 	"time"
 
@@ -127,8 +126,7 @@ func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 	d := n.draft
 	content := client.Content{Size: uint64(d.size)}
 	if !d.blank {
-		isNew := slices.ContainsFunc(n.handles, func(h *handle) bool { return h.made }) || d.handle.made
-		content, err = n.scratch.Put(fs.store, &attr, n.edits.HistoryAfter(fs.store, &attr, d.size, fs.datesOfSave(n), isNew))
+		content, err = n.scratch.Put(fs.store, &attr, n.edits.HistoryAfter(fs.store, &attr, d.size, fs.datesOfSave(n), n.needsNoDates()))
 		if err != nil {
 			return err
 		}

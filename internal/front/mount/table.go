@@ -43,6 +43,14 @@ func (t *table[T]) latest() uint64 {
 	return t.last
 }
 
+// skip uses up a number, and returns it.
+func (t *table[T]) skip() uint64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.last++
+	return t.last
+}
+
 // after returns the entries with higher numbers than some.
 func (t *table[T]) after(number uint64) (later []*T) {
 	t.mu.Lock()

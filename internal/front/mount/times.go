@@ -45,6 +45,8 @@ type laterTimes struct {
 	withSave bool
 	// replacedMtime and replacedCtime are the file's from before that save.
 	replacedMtime, replacedCtime int64
+	// wasEmpty says that it had no contents then.
+	wasEmpty bool
 }
 
 // note follows a change of the attributes that the cell shows. In doubt the draft's own change
@@ -54,6 +56,7 @@ func (t *laterTimes) note(before, after *meta.Attr) {
 		t.set &^= meta.SetMtime // the merge will date the draft
 		t.withSave = t.checked == t.changes
 		t.replacedMtime, t.replacedCtime = before.Mtime, before.Ctime
+		t.wasEmpty = before.Size == 0
 	} else if t.checked == t.changes && before.Mtime != after.Mtime {
 		t.set |= meta.SetMtime
 		t.mtime = after.Mtime
@@ -99,7 +102,7 @@ func (fs *filesystem) datesOfSave(n *node) contents.Dates {
 func (t *laterTimes) wasSetAfter(moment int64, file *meta.Attr, saved contents.Dates) bool {
 	switch saved.Mtime {
 	case 0:
-		return !t.mayBeOfSave(file, saved.Decided) // it then counts as set with the save
+		return !t.mayBeOfSave(moment, file, saved.Decided) // it then counts as set with the save
 	case file.Mtime:
 		return saved.Mtime != saved.Decided && saved.Decided > moment
 	default:
@@ -109,13 +112,25 @@ func (t *laterTimes) wasSetAfter(moment int64, file *meta.Attr, saved contents.D
 
 // mayBeOfSave reports whether a file's mtime may come from a save that has recorded none. Written is when that save's draft was last
 // written, or 0. The cell takes that time if it lies between the former mtime and its own present, and otherwise dates the save itself.
-func (t *laterTimes) mayBeOfSave(file *meta.Attr, written int64) bool {
+func (t *laterTimes) mayBeOfSave(moment int64, file *meta.Attr, written int64) bool {
 	isCells := file.Mtime == file.Ctime
 	if written != 0 {
 		return file.Mtime == written || isCells && (file.Mtime < written || written <= t.replacedMtime)
 	}
 	isRecent := min(t.replacedMtime, t.replacedCtime)-int64(maxSkew) <= file.Mtime && file.Mtime <= file.Ctime+int64(maxSkew)
-	return isCells || isRecent && file.Mtime == asStamp(file.Mtime)
+	// Only a client that stamps no times replaces contents without a list. Its earlier write must not hide the one at the moment.
+	mayBeUnstamped := !t.wasEmpty && file.Mtime < moment && file.Mtime%int64(time.Microsecond) != 0
+	return isCells || isRecent && (file.Mtime == asStamp(file.Mtime) || mayBeUnstamped)
+}
+
+// promptSave is how soon a save must follow the setting of its mtime, for others to take the two for one moment.
+const promptSave = 100 * time.Millisecond
+
+// needsNoDates reports whether the draft is a new file's, and others can tell its dates without a list. It needs the work lock.
+func (n *node) needsNoDates() bool {
+	d := n.draft
+	isNew := d.handle.made || slices.ContainsFunc(n.handles, func(h *handle) bool { return h.made })
+	return isNew && (d.keep&meta.SetMtime == 0 || n.clock.now()-d.decided < int64(promptSave))
 }
 
 // stampNanos end each time that a mount gives a write. So a new file needs no list of writes to show that its mtime was not set.

@@ -180,8 +180,9 @@ func (fs *filesystem) saveBeforeNaming(inode, locked, into uint64) error {
 }
 
 // saveBeforeUnlock comes before some locks are given up, which may have guarded other files that their user has mapped and closed.
-// Only the process that opened such a file is known to rely on them. It is told of a failure, which drops the changes. No work lock may be held.
-func (fs *filesystem) saveBeforeUnlock(ending locks) (failure error) {
+// Only the process that opened such a file is told of a failure. Its own unlock drops the changes, since it can make them again.
+// Otherwise nobody could, so the locks that are known to guard them last until they are saved. No work lock may be held.
+func (fs *filesystem) saveBeforeUnlock(ending locks, byClose bool) (failure error) {
 	for _, h := range fs.unattendedHandles() {
 		guards := ending.matching(func(l lock) bool {
 			return l.mode == meta.Exclusive && l.handle.node != h.node && (l.user == nil || l.user.UID == h.user.UID)
@@ -191,13 +192,48 @@ func (fs *filesystem) saveBeforeUnlock(ending locks) (failure error) {
 		}
 		fs.collectMappedWrites(h.node)
 		err := fs.saveUnreported(h)
-		if err != nil && guards.any(func(l lock) bool { return h.isOfProcess(l.pid) }) {
+		isOwn := func(l lock) bool { return h.isOfProcess(l.pid) }
+		if err != nil && guards.any(isOwn) {
 			failure = fmt.Errorf("a lock was given up before inode %d was saved: %v", h.node.inode, err)
+		}
+		isInUse := err != nil && fs.isHeldByAnybody(h.node)
+		switch {
+		case err == nil, isInUse && !h.released.Load(): // what is still open or mapped is its writer's to save
+		case guards.any(isOwn) && !byClose && !isInUse:
 			fs.dropUnreported(h, failure)
+		default:
+			for _, l := range guards.matching(func(l lock) bool { return isOwn(l) || h.since > l.since }) {
+				l.lease.unsaved.Store(h, nil)
+			}
 		}
 		fs.updateKernel(h.node)
 	}
 	return failure
+}
+
+// guardsUnsaved reports whether a release is still trying to save what was written under a lease.
+func (l *lease) guardsUnsaved() bool {
+	for key := range l.unsaved.Range {
+		if key.(*handle).unreported.Load() {
+			return !l.isLost()
+		}
+	}
+	return false
+}
+
+// releaseOnceSaved is for a lease whose lock has been given up. It keeps only other machines out, since this one shows the unsaved changes.
+func (fs *filesystem) releaseOnceSaved(l *lease) {
+	fs.Log.Warn("other machines get no lock that was given up here until what was written under it through a mapping is saved")
+	for l.guardsUnsaved() {
+		select {
+		case <-fs.ending:
+			return // it ends with the session, after the last try
+		case <-time.After(longestPoll):
+		}
+	}
+	if fs.releaseLease(l) {
+		fs.forgetLostLeases()
+	}
 }
 
 // dropUnreported keeps what mappings have written from being saved later.

@@ -6,6 +6,8 @@ import (
 	"syscall"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"ledgerline/internal/daemon/gateway/gatewaytest"
 )
 
@@ -138,4 +140,63 @@ func TestRenamingADirectorySavesAMappedFileThatWasMovedIntoIt(t *testing.T) {
 	r.ok(mapping.write(0, "later"))
 	r.ok(syscall.Rename(here.path("d"), here.path("e")))
 	r.holdsLarge(there.path("e/new"), []byte("later"+linked[5:]))
+}
+
+// linkByItself is link by a process that opens the file itself.
+func (r *rig) linkByItself(path string) mapper {
+	r.ok(os.WriteFile(path, make([]byte, page), 0o644))
+	mapping := r.mapper(r.open(os.DevNull))
+	r.ok(mapping.order("drop", 0, "-"))
+	r.ok(mapping.order("open", 0, path))
+	r.ok(mapping.mmap(page))
+	r.ok(mapping.order("drop", 0, "-"))
+	r.ok(mapping.write(0, linked))
+	return mapping
+}
+
+func TestALockThatNobodyCanBeToldAboutLastsUntilWhatWasMappedIsSaved(t *testing.T) {
+	lockFile := func(guard *os.File) error { return flock(guard, syscall.LOCK_EX|syscall.LOCK_NB) }
+	for name, c := range map[string]struct {
+		lock, end func(*os.File) error
+		link      func(*rig, string) mapper
+	}{
+		"the close of an flock":  {lockFile, (*os.File).Close, (*rig).link},
+		"the close of an fcntl":  {func(f *os.File) error { return lockRange(f, unix.F_WRLCK, 0, 0) }, (*os.File).Close, (*rig).link},
+		"another process's file": {lockFile, func(f *os.File) error { return flock(f, syscall.LOCK_UN) }, (*rig).linkByItself},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			here, there := r.mount(), r.mount()
+			guard := r.open(here.path("lock"))
+			r.ok(c.lock(guard))
+			mapping := c.link(r, here.path("new"))
+			n := here.fs.nodes.get(here.fs.inodeAt(here.path("lock")))
+			r.ok(os.Rename(r.storeDir, r.storeDir+".away"))
+			r.ok(mapping.order("unmap", 0, "-"))
+			gatewaytest.Eventually(t, "its release keeps trying", func() bool { return len(here.fs.retries.all()) > 0 })
+			_ = c.end(guard) // a program that exits sees no result
+			gatewaytest.Eventually(t, "the lock has ended here", func() bool { return len(n.heldLocks()) == 0 })
+			next := r.open(there.path("lock"))
+			early := c.lock(next)
+			r.ok(os.Rename(r.storeDir+".away", r.storeDir))
+			r.want(early, syscall.EAGAIN)
+			gatewaytest.Eventually(t, "the lock is free", func() bool { return c.lock(next) == nil })
+			r.holds(there.path("new"), linked)
+		})
+	}
+}
+
+func TestAFailedUnlockDropsNothingThatIsStillMapped(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	guard := r.open(here.path("lock"))
+	r.ok(flock(guard, syscall.LOCK_EX))
+	mapping := r.link(here.path("new"))
+	must(os.Stat(here.path("new"))) // Linux hands over its pages
+	r.ok(os.Rename(r.storeDir, r.storeDir+".away"))
+	err := flock(guard, syscall.LOCK_UN)
+	r.ok(os.Rename(r.storeDir+".away", r.storeDir))
+	r.want(err, syscall.EIO)
+	r.ok(mapping.sync())
+	r.holds(there.path("new"), linked)
 }

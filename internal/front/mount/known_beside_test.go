@@ -1,0 +1,47 @@
+//go:build known
+
+package mount
+
+import (
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+// TestAMergeKeepsTheTimeOfATouchAfterAFirstSave is explained in journal/bugs/RJ2-a-merge-and-a-later-mtime.md.
+func TestAMergeKeepsTheTimeOfATouchAfterAFirstSave(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	other := r.open(there.path("f"))
+	mine := r.openWith(here.path("f"), os.O_WRONLY|os.O_APPEND)
+	must(mine.WriteString("A"))
+	r.awaitAsking(here, mine)
+	must(other.WriteString("BB"))
+	r.ok(other.Close())
+	r.ok(unix.UtimesNanoAt(unix.AT_FDCWD, there.path("f"), nil, 0))
+	theirs := must(os.Stat(there.path("f"))).ModTime()
+	r.ok(mine.Close())
+	if after := must(os.Stat(there.path("f"))).ModTime(); !after.Equal(theirs) {
+		t.Errorf("the merge replaced the touch's time, %v, with %v", theirs, after)
+	}
+}
+
+// TestALockTearsNoMappingThatSharesTheLockersPages is explained in journal/bugs/RJ6-a-lock-beside-a-mapping.md.
+func TestALockTearsNoMappingThatSharesTheLockersPages(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	r.ok(there.write("f", strings.Repeat("1", 2*page)))
+	mapping := r.mapper(r.openWith(here.path("f"), os.O_RDONLY))
+	r.ok(mapping.mmap(2 * page))
+	r.ok(mapping.order("expect", 0, "1"))
+	locker := exec.Command("flock", "-s", "3")
+	locker.ExtraFiles = []*os.File{r.openWith(here.path("f"), os.O_RDONLY)}
+	r.ok(there.write("f", strings.Repeat("2", 2*page)))
+	r.ok(locker.Run())
+	if mapping.order("expect", page, "1") != nil {
+		t.Error("the mapping has shown parts of two versions")
+	}
+}
