@@ -451,6 +451,13 @@ func (fs *filesystem) editOnce(h *handle, emptying bool, apply change) (mayRetry
 		if err != nil {
 			return err == errSuperseded, err
 		}
+		if !emptying {
+			err = fs.checkOwnDeposit(h)
+		}
+		if err != nil {
+			n.discard()
+			return false, err
+		}
 	}
 	d.base = n.edits.Base()
 	if n.draft == nil {

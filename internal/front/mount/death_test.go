@@ -32,6 +32,30 @@ def link():
     ctypes.memmove(pages, b"HALF", 4)
     return pages
 
+def fill_in_child(end):
+    pages = mmap.mmap(f, 4)
+    closed, closing = os.pipe()
+    if os.fork() == 0:
+        os.close(closing)
+        os.read(closed, 1)
+        pages[:] = b"HALF"
+        end(pages)
+    pages.close()
+    os.close(f)
+    os.close(closing)
+    os.wait()
+
+def fill_beside_child():
+    pages = mmap.mmap(f, 4)
+    bystander = os.fork()
+    if bystander == 0:
+        time.sleep(60)
+    pages[:] = b"HALF"
+    os.close(f)
+    pages.close()
+    os.kill(bystander, signal.SIGTERM)
+    os.wait()
+
 exec(sys.argv[2])
 `
 
@@ -51,6 +75,8 @@ func TestAVaultLocksNothingThatAKilledWriterLeaves(t *testing.T) {
 		{"child('printf more; kill -9 $$'); os.close(f)", "halfmore"},
 		{"link(); die()", "HALF"},
 		{"libc.msync(link(), 4, 4); die()", "HALF"},
+		{"fill_in_child(lambda pages: die())", "HALF"},
+		{"fill_in_child(lambda pages: (pages.flush(), die()))", "HALF"},
 	}
 	wholes := []ending{
 		{"os._exit(1)", "half"},
@@ -59,6 +85,8 @@ func TestAVaultLocksNothingThatAKilledWriterLeaves(t *testing.T) {
 		{"child('printf more; kill -9 $$'); os.write(f, b'!')", "halfmore!"},
 		{"os.close(f); die()", "half"},
 		{"link()", "HALF"},
+		{"fill_in_child(lambda pages: os._exit(0))", "HALF"},
+		{"fill_beside_child()", "HALF"},
 		{"threads(); link(); os._exit(0)", "HALF"},
 		{"pages = link(); time.sleep(1); libc.munmap(pages, 4)", "HALF"},
 		{"libc.munmap(link(), 4); os.rename(sys.argv[1], sys.argv[1] + '~'); os.rename(sys.argv[1] + '~', sys.argv[1])", "HALF"},

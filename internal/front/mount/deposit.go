@@ -9,6 +9,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"ledgerline/client"
+	"ledgerline/internal/front/mount/contents"
 	"ledgerline/meta"
 )
 
@@ -45,7 +46,7 @@ func (fs *filesystem) mayBeInVault(n *node) bool {
 	if known := n.vaulted.Load(); known != nil {
 		return *known
 	}
-	reply, err := fs.reach(n, n.placeFor(anyThread), meta.Request{Op: meta.OpUsage}, fs.cell.do)
+	reply, err := fs.usageOf(n, 0)
 	if err != nil {
 		return true
 	}
@@ -83,6 +84,38 @@ func (fs *filesystem) openAlone(h *handle) error {
 		}
 		time.Sleep(rest)
 	}
+}
+
+// mayBuildOn reports whether some writers' changes may be laid over a saved version. In a vault that must be their own, or it would lock a
+// mixture of two copies. A mount whose session has ended can meet another, and so can the one that took over from it. It needs the work lock.
+func (fs *filesystem) mayBuildOn(n *node, version meta.Attr, writers ...*handle) (bool, error) {
+	isOwn := slices.ContainsFunc(writers, func(h *handle) bool { return h.progress.hasSaved(version) })
+	if isOwn || !fs.isDeposit(n) {
+		return true, nil
+	}
+	return fs.followsRules7(n)
+}
+
+// checkOwnDeposit is for a new draft, which may not begin with what another client has put in place of the writer's last save.
+func (fs *filesystem) checkOwnDeposit(h *handle) error {
+	if len(h.progress.saved) == 0 {
+		return nil
+	}
+	mayBuild, err := fs.mayBuildOn(h.node, h.node.baseAttr(), h)
+	if err != nil || mayBuild {
+		return err
+	}
+	return fs.reportLoss(h.node, contents.ErrConflict)
+}
+
+// isPart asks the cell.
+func (fs *filesystem) isPart(n *node) (bool, error) {
+	reply, err := fs.usageOf(n, 0)
+	return err == nil && reply.More, err
+}
+
+func (fs *filesystem) usageOf(n *node, flags meta.Flags) (*meta.Reply, error) {
+	return fs.reach(n, n.placeFor(anyThread), meta.Request{Op: meta.OpUsage, Flags: flags}, fs.cell.do)
 }
 
 // closeInCell closes the cell's handle, once the file has been detached.

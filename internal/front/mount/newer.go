@@ -110,7 +110,11 @@ func (fs *filesystem) rebase(n *node) (meta.Attr, error) {
 	if n.edits.Base() == contentOf(&attr) {
 		return attr, nil
 	}
-	if n.edits.IsWhole() {
+	mayMerge, err := fs.mayBuildOn(n, attr, n.edits.writers...)
+	if err != nil {
+		return attr, err
+	}
+	if !mayMerge || n.edits.IsWhole() {
 		return attr, fs.abandon(n, contents.ErrConflict)
 	}
 	newer, attr, err := fs.fetchNewer(n)

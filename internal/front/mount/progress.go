@@ -45,6 +45,9 @@ type progress struct {
 	unfinished bool
 	// killed says that a signal has ended its program, and no call has changed the file since.
 	killed bool
+	// isChanged says that a change has followed its latest close by a process that lives.
+	// closerDied says that the latest close was by one that a signal was ending.
+	isChanged, closerDied bool
 	// thread made the latest change, and belongs to process.
 	thread, process uint32
 	// mapper is nil unless a process still had the file mapped at the latest close.
@@ -83,7 +86,7 @@ func (h *handle) noteShare() {
 		d.writers = append(d.writers, h)
 	}
 	p.sharedAt, p.leftAt = d.now(), 0
-	p.unfinished = true
+	p.unfinished, p.isChanged = true, true
 }
 
 // noteMade is for the writer of a new file, which is a part from the start. It takes the work lock.
@@ -166,6 +169,7 @@ func (h *handle) noteCloser(c *closer) {
 	isWriter := p.firstChangeAt == 0 || slices.Contains([]uint32{p.process, h.process, h.writingOpener}, c.process)
 	p.killed = p.killed || c.isDying && isWriter && p.hasShare()
 	p.unfinished = p.hasShare() && (p.killed || c.mapper != 0 || c.isDying && p.unfinished)
+	p.isChanged, p.closerDied = p.isChanged && c.isDying, c.isDying && c.mapper == 0
 }
 
 // noteMappersFate is for a handle whose mapping may have outlived its last close.
@@ -179,6 +183,8 @@ func (h *handle) noteRelease() {
 	p.noteMappersFate()
 	p.mapper.forget()
 	p.mapper = nil
+	// Linux does not say whose pages it sends. But they have no writer left who could call them whole.
+	p.killed = p.killed || p.hasShare() && p.isChanged && p.closerDied
 	if h.mayMap && h.mayBeClosed.Load() {
 		p.unfinished = false
 	}

@@ -14,6 +14,24 @@ import (
 // lacksRules8 is for the answer to a request that is valid but for such a flag.
 func lacksRules8(err error) bool { return errors.Is(err, meta.Invalid) }
 
+// followsRules7 asks a file's cell. The answer may be out of date at once.
+func (fs *filesystem) followsRules7(n *node) (bool, error) {
+	_, err := fs.usageOf(n, meta.WithHistory)
+	if lacksRules8(err) {
+		return true, nil
+	}
+	return false, err
+}
+
+// checkLockedWhole is for a file that has refused saveOwnSize. If it is still a part, only a hold above it has frozen it, and it will not settle.
+func (fs *filesystem) checkLockedWhole(n *node) error {
+	isPart, err := fs.isPart(n)
+	if isPart {
+		return meta.Retained
+	}
+	return err
+}
+
 // partUnderRules8 is Abandon, with a flag that has no effect on a save but to make rules 7 refuse it.
 const partUnderRules8 = meta.Abandon | meta.Resume
 

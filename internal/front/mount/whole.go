@@ -175,7 +175,7 @@ func (fs *filesystem) sayWhole(h *handle) error {
 		return err
 	})
 	if errors.Is(err, meta.Retained) {
-		return nil // it is locked already
+		return fs.checkLockedWhole(h.node)
 	}
 	if err == nil {
 		h.progress.savedIn = h.id

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"os/exec"
@@ -322,6 +323,52 @@ func TestAResumedDepositIsAPartUntilItIsClosed(t *testing.T) {
 		r.expectUnlocked("v/written")
 		if r.isLocked("v/synced") != strings.HasSuffix(t.Name(), "7") {
 			t.Error("only under rules 7 does an fsync finish a file that another client began")
+		}
+	})
+}
+
+func TestAMountThatWasCutOffAddsNothingToAnothersDeposit(t *testing.T) {
+	for name, hasDraft := range map[string]bool{"saved": false, "with a draft": true} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.makeVault("v")
+			first, second := r.mount(), r.mount()
+			file := must(os.OpenFile(first.path("v/f"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644))
+			defer file.Close()
+			r.ok(errors.Join(writing("begin")(file), file.Sync()))
+			if hasDraft {
+				r.ok(writing(", middle")(file))
+			}
+			func() {
+				n := first.fs.nodes.get(must(r.client.Stat(t.Context(), "v/f")).Inode)
+				n.work.Lock() // which keeps the first from opening it again
+				defer n.work.Unlock()
+				r.endSession(first)
+				r.ok(second.write("v/f", "begin, middle and end"))
+			}()
+			r.ok(first.fs.refresh(first.fs.nodes.get(must(r.client.Stat(t.Context(), "v/f")).Inode)))
+			r.want(cmp.Or(writing(" and end")(file), file.Sync()), syscall.ESTALE)
+			r.want(file.Close(), syscall.ESTALE)
+			r.awaitLock("v/f")
+			r.holds(second.path("v/f"), "begin, middle and end")
+		})
+	}
+}
+
+func TestACloseUnderAHoldFinishesADepositOrFails(t *testing.T) {
+	underEachRules(t, func(t *testing.T, r *rig) {
+		r.makeVault("v")
+		m := r.mount()
+		retained, frozen := r.depositPart(m, "v/retained"), r.depositPart(m, "v/frozen")
+		must(r.session.Hold(t.Context(), "v/retained", "inquiry"))
+		must(r.session.Hold(t.Context(), "v", "inquiry"))
+		r.ok(retained.Close())
+		err := frozen.Close()
+		r.awaitReleases(m)
+		if r.isPart("v/frozen") {
+			r.want(err, syscall.EPERM)
+		} else {
+			r.ok(err)
 		}
 	})
 }
