@@ -324,7 +324,7 @@ func (in *inspection) checkClosed(ctx context.Context, former *Store, cells []*c
 		in.former = nil
 	}
 	in.isFinal = true
-	isNew := cells[0].ID == "" && len(in.verified) == 0 && !in.tooDeep.Load()
+	isNew := cells[0].ID == "" && len(in.verified) == 0 && in.gap == nil
 	if err == nil && in.Requirement == RequireContents && !isNew {
 		err = in.checkAll(ctx)
 	}

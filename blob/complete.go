@@ -13,7 +13,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -44,8 +43,8 @@ type inspection struct {
 	verified map[string]bool
 	// clusters has this one, and those from whose backups it has blobs.
 	clusters map[string]bool
-	// tooDeep says that a walk has passed over a directory.
-	tooDeep atomic.Bool
+	// gap, unless nil, says why a walk may have passed over a file.
+	gap error
 }
 
 // checkAll follows the closing of the former store, or the beginning of an edition, so no save can slip past it.
@@ -56,8 +55,8 @@ func (in *inspection) checkAll(ctx context.Context) (err error) {
 	} else {
 		err = in.checkCensus(ctx)
 	}
-	if err == nil && in.Census == nil && in.former == nil && in.tooDeep.Load() {
-		err = fmt.Errorf("%s perhaps %w: a directory lies too deep to be listed", in.next.where, ErrIncomplete)
+	if err == nil && in.Census == nil && in.former == nil && in.gap != nil {
+		err = fmt.Errorf("%s perhaps %w: %w", in.next.where, ErrIncomplete, in.gap)
 	}
 	if err == nil {
 		err = in.checkTrash(ctx)
@@ -98,7 +97,7 @@ func (in *inspection) checkTree(ctx context.Context) error {
 		return eachEntry(ctx, in.client, func(e *walk.Entry) error {
 			visit(&e.Attr, e.Path())
 			return ctx.Err()
-		}, func() { in.tooDeep.Store(true) })
+		}, func(why error) { in.gap = why })
 	})
 }
 
@@ -297,7 +296,7 @@ func (in *inspection) findOriginals(ctx context.Context) error {
 		}
 		in.clusters[o.cluster] = true
 		return cmp.Or(err, exposed)
-	}, func() {})
+	}, func(error) {})
 }
 
 // warnOriginals leaves a trace among the blobs of each cluster from whose backup this one has files. If that

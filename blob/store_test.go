@@ -31,7 +31,11 @@ type archive struct {
 }
 
 func newArchive(t *testing.T, where string) *archive {
-	a := &archive{T: t, cell: gatewaytest.Start(t, 1)}
+	return newArchiveOn(t, where, gatewaytest.Start(t, 1))
+}
+
+func newArchiveOn(t *testing.T, where string, cell *gatewaytest.Cell) *archive {
+	a := &archive{T: t, cell: cell}
 	a.client = a.dial(gatewaytest.Admin)
 	a.session = must(a.client.OpenSession(t.Context(), time.Minute))
 	must(0, a.trust(where))

@@ -29,6 +29,15 @@ func (u *Usage) add(more Usage) {
 	u.Others += more.Others
 }
 
+// takeBack leaves alone a sum that has stopped at its bound.
+func (u *Usage) takeBack(less Usage) {
+	u.Files -= less.Files
+	u.Others -= less.Others
+	if u.Bytes < math.MaxInt64 {
+		u.Bytes -= less.Bytes
+	}
+}
+
 // Measure says how DiskUsage counts.
 type Measure struct {
 	// Depth is how many levels of directories beneath the top get a figure of their own.
@@ -44,32 +53,17 @@ func DiskUsage(ctx context.Context, c *client.Client, name string, m Measure, o 
 	if err != nil {
 		return err
 	}
-	unmet := map[uint64]uint64{}
+	links := countedLinks{}
 	total := &figure{Usage: Usage{Path: top.Path()}}
 	// way has a figure for each directory from the top down to the one in hand. One that has none of its own has that of the one above.
 	way := []*figure{total}
 	w := walk.Whole{Walker: walk.Walker{Bulk: c.Bulk()}, IsPassing: isPartial}
 	count := func(e *walk.Entry, sum *figure) {
-		a := &e.Attr
-		switch {
-		case e.IsDir():
-			sum.Directories++
-			return
-		case unmet[a.Inode] > 1:
-			unmet[a.Inode]--
-			return
-		case unmet[a.Inode] == 1:
-			delete(unmet, a.Inode)
-			return
-		case a.Nlink > 1 && !m.CountLinks:
-			unmet[a.Inode] = a.Nlink - 1
-		}
-		if a.Type == meta.TypeFile {
-			sum.add(Usage{Files: 1, Bytes: a.Size})
-		} else {
-			sum.Others++
+		if e.IsDir() || m.CountLinks || links.isFirst(e, sum) {
+			sum.add(usageOf(&e.Attr))
 		}
 	}
+	w.Review = links.takeBackRepeats
 	w.Visit = func(e *walk.Entry) error {
 		sum := way[len(way)-1]
 		if e.IsDir() && e.Parent != nil && e.Depth <= m.Depth {
@@ -103,6 +97,62 @@ func DiskUsage(ctx context.Context, c *client.Client, name string, m Measure, o 
 		return err
 	}
 	return total.sumUp(show)
+}
+
+func usageOf(a *meta.Attr) Usage {
+	switch a.Type {
+	case meta.TypeDirectory:
+		return Usage{Directories: 1}
+	case meta.TypeFile:
+		return Usage{Files: 1, Bytes: a.Size}
+	}
+	return Usage{Others: 1}
+}
+
+// countedLinks has, by inode, the files that have been counted and have names that are still to be met.
+type countedLinks map[uint64]*countedFile
+
+type countedFile struct {
+	names, met uint64
+	// usage has been added to in.
+	usage Usage
+	in    *figure
+}
+
+// isFirst notes a meeting, and reports whether the file is to be counted there.
+func (l countedLinks) isFirst(e *walk.Entry, in *figure) bool {
+	a := &e.Attr
+	file := l[a.Inode]
+	if file == nil {
+		if a.Nlink > 1 {
+			l[a.Inode] = &countedFile{names: a.Nlink, met: 1, usage: usageOf(a), in: in}
+		}
+		return true
+	}
+	file.met++
+	file.names = max(file.names, a.Nlink)
+	if file.met >= file.names {
+		delete(l, a.Inode)
+	}
+	return false
+}
+
+// takeBackRepeats is for the files that gained a name after they had been counted and forgotten. The walk has met those more often.
+func (l countedLinks) takeBackRepeats(eachMet func(func(inode uint64)) error) error {
+	if len(l) == 0 {
+		return nil
+	}
+	meetings := map[uint64]uint64{}
+	return eachMet(func(inode uint64) {
+		file := l[inode]
+		if file == nil {
+			return
+		}
+		meetings[inode]++
+		if meetings[inode] == file.met+1 {
+			file.in.takeBack(file.usage)
+		}
+	})
 }
 
 // figure is what a directory holds, apart from those in it that have figures of their own.

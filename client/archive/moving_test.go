@@ -315,3 +315,85 @@ func TestAWalkNoticesAFileThatDodgesBesideRemovals(t *testing.T) {
 		t.Error("a file was missed in silence")
 	}
 }
+
+// newRigWithWrites has the tree of newRigWithMoves, and makes any writes at that moment.
+func newRigWithWrites(t *testing.T, writes ...meta.Request) *rig {
+	r := newRigWithMoves(t)
+	r.beforeListing("/t/z/d/d", writes...)
+	return r
+}
+
+func (r *rig) beforeListing(dir string, writes ...meta.Request) {
+	inode := r.lstat(dir).Inode
+	var once sync.Once
+	r.cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		if slices.ContainsFunc(calls, func(c meta.Call) bool { return c.Op == meta.OpList && c.At == inode }) {
+			once.Do(func() {
+				for _, write := range writes {
+					r.slipIn(write)
+				}
+			})
+		}
+		return gatewaytest.Answered
+	})
+}
+
+func TestDiskUsageCountsOnceAFileThatGainsALink(t *testing.T) {
+	for _, links := range [][]string{{"/t/z/d/d/link"}, {"/t/z/d/d/link", "/t/z/d/d/box/link"}, {"/t/a/link", "/t/z/d/d/link"}} {
+		var writes []meta.Request
+		for _, link := range links {
+			writes = append(writes, meta.Request{Op: meta.OpLink, Path: "/t/a/first", ToPath: link})
+		}
+		r := newRigWithWrites(t, writes...)
+		r.equal("the figure", r.du("/t", 0), []string{"/t 3 9 6"})
+		r.failed(nil)
+	}
+}
+
+func TestATemporaryFileThatIsRenamedFailsNoWalk(t *testing.T) {
+	for _, name := range []string{".deed.Xy12ab", "deed.Xy12ab", "sedXy12ab", "deed.tmp", "deed~"} {
+		r := newRigWithWrites(t, meta.Request{Op: meta.OpRename, Path: "/t/a/" + name, ToPath: "/t/z/d/d/box/deed"})
+		r.create("/t/a/"+name, "new", 0o644)
+		r.equal("the saved file", r.find("/t", Query{}, "name", "deed"), []string{"/t/z/d/d/box/deed"})
+		r.failed(nil)
+	}
+}
+
+func TestAnOldFileWithATemporaryNameIsStillMetOnce(t *testing.T) {
+	r := newRigWithWrites(t, meta.Request{Op: meta.OpRename, Path: "/t/a/.old", ToPath: "/t/z/d/d/.old"})
+	r.create("/t/a/.old", "old", 0o644)
+	r.send(meta.Request{Op: meta.OpSetAttr, Path: "/t/a/.old", Set: meta.SetAtime | meta.SetMtime, Atime: 1, Mtime: 1})
+	r.du("/t", 0)
+	r.failed(map[string]error{"/t/z/d/d": walk.ErrMetTwice})
+}
+
+func TestGetLeavesOutADirectoryThatWasRemovedAndMadeAgain(t *testing.T) {
+	r := newRigWithWrites(t,
+		meta.Request{Op: meta.OpUnlink, Path: "/t/a/first"},
+		meta.Request{Op: meta.OpRmdir, Path: "/t/a"},
+		meta.Request{Op: meta.OpMkdir, Path: "/t/a", Mode: 0o755},
+		meta.Request{Op: meta.OpCreate, Path: "/t/a/draft", Mode: 0o644},
+		meta.Request{Op: meta.OpRename, Path: "/t/a/draft", ToPath: "/t/a/second"},
+		meta.Request{Op: meta.OpCreate, Path: "/t/z/d/d/later", Mode: 0o644},
+	)
+	r.get("/t", "copy")
+	r.equal("the rest", r.shell("cat copy/z/d/d/box/deed copy/z/d/d/loose"), "22\n333\n")
+	r.failed(nil)
+}
+
+func TestAMovingLinkDoesNotHideOneOutsideFromUndelete(t *testing.T) {
+	r := newRig(t)
+	r.become(gatewaytest.User)
+	r.mkdir("/home", 0o750)
+	r.mkdir("/home/a", 0o755)
+	r.mkdir("/home/a/ahead", 0o755)
+	r.mkdir("/public", 0o755)
+	r.create("/home/f", "secret", 0o644)
+	r.send(saving("/home/f", "harmless"))
+	r.ln("/home/f", "/home/a/link")
+	r.ln("/home/f", "/public/f")
+	r.beforeListing("/home/a/ahead", meta.Request{Op: meta.OpRename, Path: "/home/a/link", ToPath: "/home/a/ahead/link"})
+	must(r.undelete(Restoration{}, "/home/f", ""))
+	r.failed(map[string]error{"/home/f": errNowOpen})
+	r.has("/public/f", "/public/f 1000 644 3 harmless")
+}

@@ -237,8 +237,10 @@ func TestVerifyNamesPartsAndKeepsThoseThatAreOverdue(t *testing.T) {
 	r.put("f", "/quick/whole")
 	r.leavePart("/vault/busy", "de")
 	r.send(meta.Request{Op: meta.OpSymlink, Flags: meta.Abandon, Path: "/quick/link", Value: "f"})
-	half := r.leavePart("/quick/half", "de")
-	time.Sleep(time.Until(time.Unix(0, half.Ctime).Add(settlingTime)))
+	r.leavePart("/quick/half", "de")
+	// Verify goes by the wall clock and the last stamp, which may be later than the save's.
+	overdue := time.Unix(0, r.lstat("/quick/half").Ctime).Add(settlingTime)
+	gatewaytest.Eventually(t, "the last part is overdue", func() bool { return time.Now().After(overdue) })
 
 	found, result, err := r.verify(Verification{}, "/")
 	must(0, err)

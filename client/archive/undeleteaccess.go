@@ -123,12 +123,20 @@ func (u *undeleter) linksBeneath(dir *meta.Attr) (map[uint64][]*generation, erro
 	if known := u.linksBehind[dir.Inode]; known != nil {
 		return known, nil
 	}
-	links := map[uint64][]*generation{}
-	w := walk.Walker{Bulk: u.bulk}
+	links, versions := map[uint64][]*generation{}, map[uint64]uint64{}
+	met := map[meta.Place]uint64{}
+	w := walk.Whole{Walker: walk.Walker{Bulk: u.bulk}, Begin: func(*walk.Entry) error { return nil }, IgnoresPaths: true}
 	w.Visit = func(e *walk.Entry) error {
-		if u.inodes.files[e.Attr.Inode] != nil {
-			links[e.Attr.Inode] = append(links[e.Attr.Inode], liveDirectory(e.Parent.Attr.Inode))
+		a, place := &e.Attr, meta.Place{Directory: e.Parent.Attr.Inode, Name: e.Name}
+		if u.inodes.files[a.Inode] == nil || a.Version < versions[a.Inode] || met[place] == a.Version {
+			return nil
 		}
+		// Only names that show one version were there at once. One that has moved must not pass for two, and so hide a link outside.
+		if a.Version > versions[a.Inode] {
+			delete(links, a.Inode)
+		}
+		versions[a.Inode], met[place] = a.Version, a.Version
+		links[a.Inode] = append(links[a.Inode], liveDirectory(place.Directory))
 		return nil
 	}
 	w.Leave = func(_ *walk.Entry, failure error) error {
@@ -137,6 +145,7 @@ func (u *undeleter) linksBeneath(dir *meta.Attr) (map[uint64][]*generation, erro
 		}
 		return nil
 	}
+	w.Changed = w.Leave
 	err := w.Walk(u.ctx, &walk.Entry{Name: dir.Text, Attr: *dir})
 	if err == nil {
 		u.linksBehind[dir.Inode] = links

@@ -80,6 +80,9 @@ func (r *wholeRun) arrivalsIn(changed map[uint64]*Entry) ([]*Entry, error) {
 			e.Parent.adopt(e)
 		}
 	}
+	if err == nil && r.Overwrites {
+		err = r.noteRemade(arrivals)
+	}
 	return slices.DeleteFunc(arrivals, r.prune), err
 }
 

@@ -42,6 +42,34 @@ func (r *wholeRun) noteSuccessor(e *Entry) {
 	}
 }
 
+// noteRemade is for a directory that was removed and made again, which cannot be laid over the copy of its forerunner, and need not be.
+// One that has taken a name during the walk, and not by a rename, was made then. So was every later inode.
+func (r *wholeRun) noteRemade(arrivals []*Entry) error {
+	remade := map[uint64]bool{}
+	for _, e := range arrivals {
+		if e.IsDir() && e.Return == Replaced && !r.isNewlyMade(e.Attr.Inode) {
+			remade[e.Attr.Inode] = true
+		}
+	}
+	if len(remade) == 0 {
+		return nil
+	}
+	end, err := r.follower.catchUp(r.ctx)
+	if err != nil || r.follower.lacking() != nil {
+		return r.top.About(err)
+	}
+	err = r.follower.each(0, end, func(a meta.Arrival) error {
+		delete(remade, a.Inode)
+		return nil
+	})
+	for inode := range remade {
+		if !r.isNewlyMade(inode) {
+			r.firstNew[meta.CellOf(inode)] = inode
+		}
+	}
+	return r.top.About(err)
+}
+
 // hasDisplaced reports whether what was met at a Replaced entry's path has moved elsewhere in the tree, by itself or with a directory.
 func (r *wholeRun) hasDisplaced(e *Entry) bool {
 	return e.Return == Replaced && (r.movedTo[e.former] != 0 || r.hasDisplaced(e.Parent))

@@ -19,6 +19,8 @@ const (
 const (
 	onlyName = iota
 	oneOfLinks
+	// draft is an onlyName that is likely to be renamed (drafts.go).
+	draft
 	listedDirectory
 	// passedDirectory only leads to the marks that follow it.
 	passedDirectory
@@ -48,7 +50,7 @@ func (t *trail) hashOf(dir *Entry, name string) uint64 {
 }
 
 // add takes an entry that lies so many levels beneath the top.
-func (t *trail) add(e *Entry, level int) {
+func (t *trail) add(e *Entry, level int, isDraft bool) {
 	kind := byte(onlyName)
 	switch {
 	case e.Return == OnTheWay:
@@ -57,6 +59,8 @@ func (t *trail) add(e *Entry, level int) {
 		kind = listedDirectory
 	case !e.IsDir() && e.Attr.Nlink > 1:
 		kind = oneOfLinks
+	case isDraft:
+		kind = draft
 	}
 	path := e.pathHash
 	if e.LeavesPathFree && !e.IsDir() {

@@ -13,11 +13,11 @@ func TestALongTrailIsKeptWithOrWithoutAFile(t *testing.T) {
 		t.Setenv("TMPDIR", folder)
 		var long trail
 		top := &Entry{Name: "/top", Attr: meta.Attr{Type: meta.TypeDirectory}}
-		long.add(top, 0)
+		long.add(top, 0, false)
 		const count = 3 * spoolBytes / (2*markBytes + listedBytes)
 		for i := range uint64(count) {
-			long.add(top.Child(fmt.Sprint(i), &top.Attr), 1)
-			long.add(&Entry{Attr: meta.Attr{Inode: i}}, 2)
+			long.add(top.Child(fmt.Sprint(i), &top.Attr), 1, false)
+			long.add(&Entry{Attr: meta.Attr{Inode: i}}, 2, false)
 		}
 		files := uint64(0)
 		err := long.each(top, func(m mark) {

@@ -61,6 +61,8 @@ type Whole struct {
 	Changed func(dir *Entry, failure error) error
 	// Displaced, unless nil, is told at the end of each Replaced entry whose forerunner at that path is still in the tree.
 	Displaced func(successor *Entry) error
+	// Review, unless nil, comes after the first pass. Its argument goes through the inode of each entry that has counted as met.
+	Review func(eachMet func(func(inode uint64)) error) error
 	// Overwrites says that the visit of a Replaced file undoes that of its forerunner, which is visited again if it is still in the tree.
 	Overwrites bool
 	// IgnoresPaths is for a caller who wants only inodes. It may meet one twice, or by a path that a directory has left.
@@ -76,6 +78,7 @@ type wholeRun struct {
 	rivals
 	follower *follower
 	strays   strays
+	drafts   drafts
 	// skipped has the directories that the caller has kept the walk out of.
 	skipped map[uint64]bool
 	// returns counts the passes after the first.
@@ -90,6 +93,8 @@ type wholeRun struct {
 	// horizon has the latest write that each cell was seen to have made by the end of the first pass.
 	// An inode with a higher number was not there when the walk began, so a busy writer need not be chased.
 	horizon map[int]uint64
+	// firstNew has, for some cells, an inode within the horizon that is known to have been made during the walk.
+	firstNew map[int]uint64
 
 	// mu guards the rest, which is by inode.
 	mu sync.Mutex
@@ -108,6 +113,8 @@ func (w *Whole) Walk(ctx context.Context, top *Entry) (err error) {
 	r := &wholeRun{Whole: w, ctx: ctx, top: top, horizon: map[int]uint64{}, versions: map[uint64]uint64{}, failed: map[uint64]error{}}
 	r.aboveNew = map[uint64]*Entry{}
 	r.skipped = map[uint64]bool{}
+	r.firstNew = map[int]uint64{}
+	r.drafts = newDrafts()
 	r.movedTo, r.undone = map[uint64]uint64{}, map[visit]bool{}
 	r.trail.seed = maphash.MakeSeed()
 	defer r.trail.close()
@@ -126,6 +133,9 @@ func (w *Whole) Walk(ctx context.Context, top *Entry) (err error) {
 		return top.About(err)
 	}
 	err = r.pass(top)
+	if err == nil && w.Review != nil {
+		err = top.About(w.Review(r.eachMet))
+	}
 	if err == nil && top.Attr.Inode == meta.Root {
 		err = top.About(r.widenHorizonByRoots())
 	}
@@ -167,12 +177,17 @@ func (r *wholeRun) pass(top *Entry) error {
 	return w.Walk(r.ctx, top)
 }
 
+func (r *wholeRun) eachMet(do func(inode uint64)) error {
+	return r.trail.each(r.top, func(m mark) { do(m.inode) })
+}
+
 func (r *wholeRun) isPassing(e *Entry) bool {
 	return r.IsPassing != nil && !e.IsDir() && r.IsPassing(e)
 }
 
 func (r *wholeRun) note(e *Entry) {
 	r.widenHorizon(&e.Attr)
+	r.drafts.learn(&e.Attr)
 	if e.Return == Replaced {
 		r.noteSuccessor(e)
 	}
@@ -180,7 +195,7 @@ func (r *wholeRun) note(e *Entry) {
 		r.skipped[e.Attr.Inode] = true
 	}
 	if !r.isPassing(e) {
-		r.trail.add(e, e.Depth-r.top.Depth)
+		r.trail.add(e, e.Depth-r.top.Depth, r.drafts.has(e))
 	}
 }
 
@@ -201,7 +216,9 @@ func (r *wholeRun) widenHorizonByRoots() error {
 }
 
 func (r *wholeRun) isNewlyMade(inode uint64) bool {
-	return inode&meta.MaxNumber > r.horizon[meta.CellOf(inode)]
+	cell := meta.CellOf(inode)
+	first, isKnown := r.firstNew[cell]
+	return inode&meta.MaxNumber > r.horizon[cell] || isKnown && inode >= first
 }
 
 // isGivenUp reports whether the caller has been told that a directory may lack entries.
@@ -376,7 +393,7 @@ func (r *wholeRun) tellOfRepeats() error {
 		if m.kind == onlyName && since != 0 && m.inode&meta.MaxNumber >= since {
 			return false // a file that was made meanwhile is as well two files, one after the other
 		}
-		return m.in != nil && m.kind != oneOfLinks && m.kind != passedDirectory && !r.undone[visit{m.inode, m.path}]
+		return m.in != nil && m.kind != oneOfLinks && m.kind != draft && m.kind != passedDirectory && !r.undone[visit{m.inode, m.path}]
 	}
 	// met has the inodes that may have left a directory.
 	met := map[uint64]bool{}
