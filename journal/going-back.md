@@ -56,6 +56,19 @@ With 32 returns, one seed of the oracle took 34 s to chase a growing tree and fa
 No read gives a cell's latest number, so the walk cannot tell exactly which inodes are newer than itself. For missing nothing, a late bound does no harm. But a temporary file that is met under both its names fails a walk unless it is known to be new.
 The follower learns a bound from the first arrival that it sees, which leaves the files from before that. A write at the start would give the exact number, but a walk must work where writes are refused. `Moves` could tell it.
 
+### Drafts
+
+On a real cell, beside loops of `rsync`, `sed -i` and a shell's save by rename, that remainder failed 9 of 61 runs of `find`. A short walk is over before it has a bound, and the temporary file is often older than the walk anyway.
+
+| For a file that is met under two names | Verdict |
+|---|---|
+| Drop the second meeting | The second name is the real one, and may have replaced a file. A path that was there throughout would be missing. |
+| Put off young files until the first return | Exact, but it would change the order of every walk of a tree that was just deposited. |
+| Excuse every young file | A real mover in a fresh tree would count twice in silence. |
+| Excuse one whose atime says that it was made during the walk, or that has a temporary name and is empty or under a minute old | Chosen (`client/walk/drafts.go`). No failure in 393 runs beside the same writers on a smaller tree, and none in 93 of `find`, `du` and `ls -R` on the same one. |
+
+This is a guess, but it decides only between a failure and a second meeting. Nothing can be missed by it. A writer whose temporary names look ordinary can still fail a walk with a file that it made just before.
+
 ### The other walkers
 
 | Walker | Verdict |
@@ -64,7 +77,7 @@ The follower learns a bound from the first arrival that it sees, which leaves th
 | `quota recount` | It accepts a count only while the feed is empty. |
 | `rm -r` | What it misses makes an `Rmdir` fail. |
 | The check before a lock on a directory alone | It could miss a free file. It now uses `walk.Whole`. |
-| The sweep of `collect`, and the check of a new store | A sweep removed the blob of a file that had another inode's locator and moved behind it. They now use `walk.Whole`. Under rules 7 they go on if the cell never rests, as before, or no busy archive could be swept until its switch. |
+| The sweep of `collect`, and the check of a new store | A sweep removed the blob of a file that had another inode's locator and moved behind it. They now use `walk.Whole`. Under rules 7 they at first went on if the cell never rested, which could still [cost a blob](bugs/walks-beside-ordinary-writers.md). A sweep now keeps all then. |
 
 ### Figures
 

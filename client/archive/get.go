@@ -313,6 +313,9 @@ func (g *getter) leave(e *walk.Entry, failure error) error {
 	if dir.file == nil {
 		return nil
 	}
+	if e.Parent != nil {
+		failure = unlessGone(failure) // it was empty by then
+	}
 	in.entries.Add(1)
 	g.tasks.Go(func() error {
 		defer in.entries.Done()

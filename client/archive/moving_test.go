@@ -397,3 +397,14 @@ func TestAMovingLinkDoesNotHideOneOutsideFromUndelete(t *testing.T) {
 	r.failed(map[string]error{"/home/f": errNowOpen})
 	r.has("/public/f", "/public/f 1000 644 3 harmless")
 }
+
+func TestGetBearsTheRemovalOfADirectoryThatItHasYetToList(t *testing.T) {
+	r := newRigWithMoves(t)
+	r.beforeListing("/t/z/d/d/box",
+		meta.Request{Op: meta.OpRename, Path: "/t/z/d/d/box/deed", ToPath: "/t/a/deed"},
+		meta.Request{Op: meta.OpRmdir, Path: "/t/z/d/d/box"},
+	)
+	r.get("/t", "copy")
+	r.equal("what had been in it", r.shell("cat copy/a/deed"), "22\n")
+	r.failed(nil)
+}

@@ -167,3 +167,15 @@ func TestAnOverwriteWhoseRecordIsGoneIsNamed(t *testing.T) {
 		})
 	}
 }
+
+func TestUnderRules7AnEmptyFileThatAShellOverwroteComesBack(t *testing.T) {
+	r := newRigOn(t, gatewaytest.StartUnder(t, 1, meta.Rules7))
+	r.mkdir("/t", 0o755)
+	r.send(meta.Request{Op: meta.OpCreate, Path: "/t/f", Mode: 0o644})
+	how := Restoration{Since: time.Now(), Replace: true}
+	r.setMtime("/t/f", time.Now()) // which is all that truncating an empty file does
+	r.send(saving("/t/f", "junk"))
+	must(r.undelete(how, "/t", ""))
+	r.failed(nil)
+	r.equal("its size", r.lstat("/t/f").Size, uint64(0))
+}

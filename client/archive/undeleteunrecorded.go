@@ -38,11 +38,12 @@ func (n *inodes) noteOverwrite(t *meta.Trashed) {
 	}
 	n.lastDeadlines[t.Attr.Inode] = max(n.lastDeadlines[t.Attr.Inode], t.Deadline)
 	// Rules 6 kept nothing of a blank file, and gave another kind to a second overwrite within one span.
-	isBlank := t.Attr.Digest == meta.Digest{} && t.Attr.Locator == ""
-	if t.Kind == meta.Overwritten && (isBlank || t.Overwritten == t.Deadline) {
+	if t.Kind == meta.Overwritten && (isBlankFile(&t.Attr) || t.Overwritten == t.Deadline) {
 		c.hadRules7 = true
 	}
 }
+
+func isBlankFile(a *meta.Attr) bool { return a.Digest == meta.Digest{} && a.Locator == "" }
 
 // examineUnrecorded is for the second walk. It decides whether a live file without any record should have had one.
 func (u *undeleter) examineUnrecorded(e *walk.Entry) error {
@@ -76,7 +77,7 @@ func (u *undeleter) lacksARecord(e *walk.Entry, t *meta.Trashed) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	worst := max(u.lackOfAPutRecord(t, facts), n.lackUnderRules6(a, facts))
+	worst := max(u.lackOfAPutRecord(t, facts), n.lackUnderRules6(t, facts))
 	if worst == mayLack {
 		u.warn(e.About(errMayBeUnrecorded))
 	}
@@ -124,13 +125,16 @@ func (u *undeleter) lackOfAPutRecord(t *meta.Trashed, facts *cellFacts) lack {
 }
 
 // lackUnderRules6 is for an overwrite that left no trace but its mtime. No cell knows when it left those rules, only by when it had.
-func (n *inodes) lackUnderRules6(a *meta.Attr, facts *cellFacts) lack {
+func (n *inodes) lackUnderRules6(t *meta.Trashed, facts *cellFacts) lack {
+	a := &t.Attr
 	c, switched := n.cells[meta.CellOf(a.Inode)], facts.history
 	// The first round makes the root, whose atime no read changes.
 	born := facts.root.Atime
 	switch {
 	case !n.looksWritten(a), c.hadRules7:
 		return lacksNothing
+	case t.Kind == meta.Overwritten && isBlankFile(a) && t.Overwritten == 0:
+		return lacksNothing // this is the record of its first filling, and its mtime is from the truncation of a shell's >
 	case switched != nil && (!time.Unix(0, switched.Switched).After(n.since) || switched.Switched == born):
 		return lacksNothing
 	case switched != nil && switched.Switched <= min(a.Mtime, a.Ctime):
