@@ -34,7 +34,7 @@ A file settles by lease time and its period ends by wall time. No write marks th
 | Show the first end until it has passed, and then the last | Chosen. A date stands for the whole period. Only during the added time does it waver. |
 
 The cost is that a period grows by all of the cell's downtime, and that the date shown does not say so beforehand. Fixing a file takes the last end, or a hold that is set and lifted would bring the bug back.
-A difference of under a second is ignored, so that a cell with no outage shows exact dates. The gauge *switched* keeps the switch from locking again what had come free.
+A difference of under a second is ignored, so that a cell with no outage shows exact dates. Two gauges keep the switch from locking again what had come free. [One was not enough](bugs/V2-an-outage-uses-up-a-period.md#what-the-first-fix-left).
 
 ## A lock protects every path in one write (J46)
 

@@ -32,6 +32,7 @@ const (
 	GaugeTrashLimit
 	GaugeSwept
 	GaugeSwitched
+	GaugeSwitchedAt
 )
 
 // Gauges is what a Usage with the flag WithDetails tells of a cell's trash and room.

@@ -32,10 +32,10 @@ The first argument above was right, and asked too much. A period that is too lon
 
 The conformance cases of §11 on a file's two ends. A script on the real programs, with an outage of 42 s in a period of 40, failed under rules 7 and passes under rules 8.
 
-## What is left
+## What the first fix left
 
-A file gets no last end if its first is not later than the gauge *switched*, so that the switch locks nothing again. That also catches a file that had yet to settle at the switch, and then settles under rules 8 with no period.
-It takes an outage under rules 7 that is longer than the period, or the import of an older release's backup that is as old. Both were seen on real cells, with a period of 15 s, and the same steps under rules 8 kept the period.
+A file got no last end if its first was not later than the time of the switch, so that the switch would lock nothing again. We had thought the case of a file that was unsettled then too narrow to be worth a gauge.
+Independent testing showed it on real cells, and found a plainer way to it: any import of an older release's backup that is older than the period. So the switch now notes its lease time too, and the exception is only for files that were old by then.
 
-A mend needs the lease time of the switch too, so that the exception can be kept to files that were old by then. That is a change of the rules. An import could set *switched* to the backup's time, but would then lock again the files whose periods have ended since.
-`test.TestADepositThatSettlesAfterTheSwitchHasItsPeriod` is expected to fail.
+To have an import date the switch by its backup would instead have locked again the files whose periods had ended since.
+The tests are `spec/cases/11-unsettled-at-the-switch.txt` and `TestADepositOfTheLastReleaseThatSettlesAfterTheSwitchHasItsPeriod`, which failed before.

@@ -41,5 +41,5 @@ func (t *tree) fileTrashed(key, value *decoder) (sound bool) {
 func isSoundGauge(kind, _ uint64, value int64) bool {
 	setting := meta.Request{Op: meta.OpSetGauge, Mode: uint32(kind), Size: uint64(value)}
 	isSetting := kind >= meta.GaugeSpan && kind <= meta.GaugeTrashLimit
-	return value != 0 && kind >= meta.GaugeUsed && kind <= meta.GaugeSwitched && (!isSetting || setting.Check() == nil)
+	return value != 0 && kind >= meta.GaugeUsed && kind <= meta.GaugeSwitchedAt && (!isSetting || setting.Check() == nil)
 }

@@ -304,7 +304,7 @@ func (a *audit) checkFeeds() {
 
 // checkVersion looks for the records that only version 8 has.
 func (a *audit) checkVersion() {
-	hasAny := a.switched() != 0 || a.gauge(meta.GaugeSwept, 0) != 0 || a.arrivalCount() != 0
+	hasAny := a.switched() != 0 || a.gauge(meta.GaugeSwitchedAt, 0) != 0 || a.gauge(meta.GaugeSwept, 0) != 0 || a.arrivalCount() != 0
 	a.require(!a.isVersion7() || !hasAny, "a state of version 7 has records of version 8")
 	a.require(a.rules != meta.Rules8 || a.switched() > 0, "no round has noted the switch")
 }

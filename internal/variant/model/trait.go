@@ -70,6 +70,6 @@ func (r *request) depositTraits(i *inode) (t traits) {
 	t.add("a settled deposit", true)
 	t.add("a first end before a later one", last > first && first > r.now)
 	t.add("a period that only lease time keeps", last > first && first <= r.now)
-	t.add("a period that had ended at the switch", first <= r.switched() && r.remainderMillis(i) > 0)
+	t.add("a period that had ended at the switch", r.wasFreeAtSwitch(i) && r.remainderMillis(i) > 0)
 	return t
 }

@@ -93,12 +93,17 @@ func (s *state) remainderMillis(file *inode) int64 {
 	return int64(file.since) + file.enclosingVault().termMillis() - int64(s.leaseTime)
 }
 
+func (s *state) wasFreeAtSwitch(file *inode) bool {
+	wasOld := int64(file.since+file.enclosingVault().settleMillis) <= s.gauge(meta.GaugeSwitchedAt, 0)
+	return wasOld && file.firstEnd() <= s.switched()
+}
+
 // lastEnd is later if an outage may have used up some of that period before the file settled.
 func (s *state) lastEnd(file *inode) int64 {
 	first := file.firstEnd()
 	remainder := s.remainderMillis(file)
 	last := s.now + millis(remainder)
-	if !s.isVersion7() && remainder > 0 && last-first >= millis(meta.EndSlackMillis) && first > s.switched() {
+	if !s.isVersion7() && remainder > 0 && last-first >= millis(meta.EndSlackMillis) && !s.wasFreeAtSwitch(file) {
 		return last
 	}
 	return first

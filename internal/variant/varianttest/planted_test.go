@@ -96,7 +96,7 @@ var bugs = []bug{
 	{"a reclassified part is fixed", "random/deposits", "attribute.go", " && i.state != abandoned", ""},
 	{"the same group clears set-ID bits", "random/deposits", "attribute.go", " && r.GID != n.gid", ""},
 	{"the owner's bits open a directory", "random/deposits", "attribute.go", "&0o077 != 0", "&0o777 != 0"},
-	{"the switch locks a file again", "random/deposits", "vault.go", " && first > s.switched()", ""},
+	{"the switch locks a file again", "random/deposits", "vault.go", " && !s.wasFreeAtSwitch(file)", ""},
 	{"the slack is a millisecond more", "cases", "vault.go", "last-first >= millis", "last-first > millis"},
 	{"Retain cuts off the last end", "random/deposits", "retention.go", "max(wanted.until, n.retention.until)", "wanted.until + 0"},
 	{"a reach is too wide a step early", "random/(conflicts|leases)", "anchor.go", "return s.reach(i) > meta.MaxSpread", "return s.reach(i) >= meta.MaxSpread"},

@@ -1,5 +1,3 @@
-//go:build known
-
 package test
 
 import (
@@ -11,7 +9,7 @@ import (
 	"ledgerline/meta"
 )
 
-func TestADepositThatSettlesAfterTheSwitchHasItsPeriod(t *testing.T) {
+func TestADepositOfTheLastReleaseThatSettlesAfterTheSwitchHasItsPeriod(t *testing.T) {
 	const settle, period = 30 * time.Second, 10 * time.Second
 	r := prepare(t)
 	dir := t.TempDir()
