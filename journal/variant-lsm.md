@@ -312,7 +312,7 @@ The branches for rules 5 and 6 are gone. The store's format did not change: the 
 | Arrivals | They are live records, in an array by slot. A commit only lists them, and the end of the round puts them and the count. | No write reads them, so renames do not conflict and nothing is fetched. The plain maps would have lost their quick answer for absent records. The array takes 3 MB, and a full table about 2 MB more. |
 | Freeing | A guess assumes that it is admitted, and its commit frees. A second run frees at once, outside its transaction. | Freeing stands after a refusal, which drops a transaction's effects. It only makes room, except that it may empty the write's own slot, so the check counts that slot as empty. |
 | The lowest IDs | A session with over 16 records gets a sorted list of their IDs when a write first frees any, and loses it at 8. | Records lie by slot, which is not the order of their IDs. Clients that never free pay one test of a field. |
-| The switch | The gauge is one of the settings. | Each round tests a field, and a last end reads no record. |
+| The switch | Both gauges, *switched* and *switched at*, are among the settings. | Each round tests a field, and a last end reads no record. |
 | The purge's allowance | The rehearsal adds two records for each write that is planned and not yet applied. | Without that the serial stage fetched the rest, as `TestAPurgeIsRehearsedForTrashThatIsStillToCome` shows. Always fetching the most would read nine times what a quiet purge needs. |
 | A reach | It seeks from parent to parent, and stops at the limit. | The links in one parent cost nothing, and gaps already cover the deleted ones. |
 

@@ -20,7 +20,7 @@ type Watcher struct {
 }
 
 // Settings are the parts that seldom change of records that change all the time: who watches, which directories have
-// accounts, the longest term, the leap and three gauges. A change replaces them, so one comparison of pointers checks all that a write learned here.
+// accounts, the longest term, the leap and four gauges. A change replaces them, so one comparison of pointers checks all that a write learned here.
 type Settings struct {
 	watchers *btree.Map[uint64, [Classes]*Watcher]
 	accounts *btree.Set[uint64]
@@ -30,10 +30,11 @@ type Settings struct {
 	LongestTerm uint64
 	// Leap is the same in every round of a machine, so reads may use it too.
 	Leap uint64
-	// SpanMillis, Room and Switched are the gauges of those names. Switched is the same in every view of rules 8.
+	// SpanMillis, Room, Switched and SwitchedAt are the gauges of those names. The last two are the same in every view of rules 8.
 	SpanMillis uint64
 	Room       int64
 	Switched   int64
+	SwitchedAt uint64
 }
 
 func newSettings() *Settings {
@@ -131,6 +132,8 @@ func (t *Tables) followGauge(gauge layout.Gauge, figure int64) {
 		t.replaceSettings(func(s *Settings) { s.Room = figure })
 	case layout.Gauge{Kind: meta.GaugeSwitched}:
 		t.replaceSettings(func(s *Settings) { s.Switched = figure })
+	case layout.Gauge{Kind: meta.GaugeSwitchedAt}:
+		t.replaceSettings(func(s *Settings) { s.SwitchedAt = uint64(figure) })
 	}
 }
 

@@ -79,10 +79,16 @@ func (r *request) ends(file *inode) (first, last layout.Retention) {
 	remainderMillis := int64(file.Since + terms.SettleMillis + 1000*terms.PeriodSeconds - r.LeaseTime)
 	last = layout.Retention{Mode: terms.Mode, Until: r.Now + remainderMillis*millisecond}
 	wasShortened := terms.Mode != 0 && remainderMillis > 0 && last.Until-first.Until >= meta.EndSlackMillis*millisecond
-	if r.hasRules8() && wasShortened && first.Until > r.Settings().Switched {
+	if r.hasRules8() && wasShortened && !r.wasFreeAtSwitch(first.Until, file.Since+terms.SettleMillis) {
 		return first, last
 	}
 	return first, first
+}
+
+// wasFreeAtSwitch reports whether a period had both begun, in lease time, and ended, in wall time, by the first round of rules 8 (§11).
+func (r *request) wasFreeAtSwitch(firstEnd int64, settlesAt uint64) bool {
+	settings := r.Settings()
+	return firstEnd <= settings.Switched && settlesAt <= settings.SwitchedAt
 }
 
 func (r *request) effectiveRetention(i *inode) layout.Retention {

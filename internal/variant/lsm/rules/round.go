@@ -28,12 +28,16 @@ func Genesis(tx *txn.Tx, clock Clock) {
 	tx.Put(globalsKey, layout.GlobalValues{Base: meta.Root + 1, LongestTerm: meta.LongestTermSeconds}.Encode())
 }
 
-var switchedKey = layout.Gauge{Kind: meta.GaugeSwitched}.Key()
+var (
+	switchedKey   = layout.Gauge{Kind: meta.GaugeSwitched}.Key()
+	switchedAtKey = layout.Gauge{Kind: meta.GaugeSwitchedAt}.Key()
+)
 
-// NoteSwitch keeps the wall time of the first round of rules 8 (§3).
+// NoteSwitch keeps the wall time and the lease time of the first round of rules 8 (§3).
 func NoteSwitch(tx *txn.Tx, clock Clock) {
 	if clock.hasRules8() && tx.Settings().Switched == 0 {
 		tx.Put(switchedKey, layout.EncodeGauge(max(clock.Now, 1)))
+		tx.Put(switchedAtKey, layout.EncodeGauge(int64(clock.LeaseTime)))
 	}
 }
 
