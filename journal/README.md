@@ -13,7 +13,7 @@ what went wrong. Figures from a "shared" or "busy" machine are good for proporti
 | **Looking for bugs** | [checker](checker.md), [simulator](simulator.md), [whole-machines](whole-machines.md), [separate-machines](separate-machines.md), [rare-failures](rare-failures.md), [old-failures](old-failures.md), [ci](ci.md), [long-outages](long-outages.md), [mutants](mutants.md), [model-check](model-check.md), [fuzzing](fuzzing.md), [independent-checks](independent-checks.md), [promise-checks](promise-checks.md), [a-liars-leeway](a-liars-leeway.md), [new-reader](new-reader.md) |
 | **Running it** | [warden](warden.md), [custody](custody.md), [rearguard](rearguard.md), [giving-up-a-copy](giving-up-a-copy.md), [signed-replies](signed-replies.md), [duties](duties.md), [deployment](deployment.md), [versions](versions.md), [packaging](packaging.md), [turns](turns.md), [containment](containment.md), [a-program-for-the-nodes](a-program-for-the-nodes.md), [key-rotation](key-rotation.md), [leaving-a-gateway](leaving-a-gateway.md), [monitoring](monitoring.md), [mount](mount.md), [closing-early](closing-early.md), [contents-by-ranges](contents-by-ranges.md), [one-store](one-store.md), [bucket-faults](bucket-faults.md), [locks](locks.md), [an-inode-for-each-version](an-inode-for-each-version.md), [times-and-failed-saves](times-and-failed-saves.md), [misleading-output](misleading-output.md), [one-walker](one-walker.md), [archive-tools](archive-tools.md), [trash](trash.md), [backup](backup.md), [one-cut](one-cut.md), [backup-marks](backup-marks.md), [converting-backups](converting-backups.md), [recovery](recovery.md), [room-held-in-advance](room-held-in-advance.md), [committed-layouts](committed-layouts.md), [cache-leases](cache-leases.md), [mount-speed](mount-speed.md) |
 | **Bugs** | One file for each in [bugs/](bugs/); [twin-machines](twin-machines.md), [permits-to-begin](permits-to-begin.md), [high-water-marks](high-water-marks.md), [naming-a-copy](naming-a-copy.md), [checking-a-copy-of-the-store](checking-a-copy-of-the-store.md), [what-a-view-was-shown](what-a-view-was-shown.md), [verify-findings](verify-findings.md), [lists-of-writes](lists-of-writes.md), [going-back](going-back.md), [undelete](undelete.md), [mount-against-a-disk](mount-against-a-disk.md), [a-mount-that-hears-no-syncfs](a-mount-that-hears-no-syncfs.md), [linux-checks-on-every-mount](linux-checks-on-every-mount.md), [rules-7](rules-7.md), [promise-checks](promise-checks.md), [cost-of-the-fixes](cost-of-the-fixes.md) |
-| **Parts, history and safe defaults** | [rules-8](rules-8.md), [frozen-states](frozen-states.md), [dropping-old-releases](dropping-old-releases.md), [deposits-in-the-mount](deposits-in-the-mount.md), [put-says-whole](put-says-whole.md), [checking-a-bag](checking-a-bag.md), [undelete-and-parts](undelete-and-parts.md), [undelete-and-opened-directories](undelete-and-opened-directories.md), [undelete-and-missing-records](undelete-and-missing-records.md), [one-verdict](one-verdict.md), [undecided-names](undecided-names.md), [far-cursors](far-cursors.md), [a-mount-keeps-its-source](a-mount-keeps-its-source.md), [revocations-before-serving](revocations-before-serving.md), [one-host-however-it-is-spelt](one-host-however-it-is-spelt.md), [limits-attacked](limits-attacked.md); [risky defaults](risky-defaults.md), with those of [the store](risky-defaults-of-the-store.md), [operations](risky-defaults-of-operations.md) and [monitoring](risky-defaults-of-monitoring.md) |
+| **Parts, history and safe defaults** | [rules-8](rules-8.md), [frozen-states](frozen-states.md), [dropping-old-releases](dropping-old-releases.md), [deposits-in-the-mount](deposits-in-the-mount.md), [put-says-whole](put-says-whole.md), [checking-a-bag](checking-a-bag.md), [undelete-and-parts](undelete-and-parts.md), [undelete-and-opened-directories](undelete-and-opened-directories.md), [undelete-and-missing-records](undelete-and-missing-records.md), [one-verdict](one-verdict.md), [undecided-names](undecided-names.md), [far-cursors](far-cursors.md), [a-mount-keeps-its-source](a-mount-keeps-its-source.md), [revocations-before-serving](revocations-before-serving.md), [one-host-however-it-is-spelt](one-host-however-it-is-spelt.md), [limits-attacked](limits-attacked.md), [sowing](sowing.md), [s3-model](s3-model.md), [cost-of-rules-8](cost-of-rules-8.md); [risky defaults](risky-defaults.md), with those of [the store](risky-defaults-of-the-store.md), [operations](risky-defaults-of-operations.md) and [monitoring](risky-defaults-of-monitoring.md) |
 | **Not finished** | [what-remains](what-remains.md), [suspected-bugs](suspected-bugs.md), and the [known issues](../README.md#known-issues) |
 
 Whoever changes a variant must not read the other variants' files here.

@@ -165,6 +165,11 @@ At a load of 350 to 490, 24 of about 2,440 tests failed. Three were faults of te
 The other 19 were tests on real processes, mostly with refusals or timeouts. Only one was traced, to stalls of seconds in its processes. All 19 passed in the next whole run, with no fix.
 In that run the cell of `TestRecoverOutlastsRoundsThatALiarShowsLater` did not start in 90 s. Its processes stalled throughout, while another job used the machine.
 
+## Two failures beside eight testers' cells
+
+With rules 8 in, the tests on real processes ran beside eight other users of the machine, whose load averaged over 120 for a quarter of an hour. Two failed. `TestADeploymentsKeysAreRotatedUnderLoad` saw 339 refusals and 1,202 unknown outcomes.
+`TestStandbysTakeOverSeveralSeats` got `OUTCOME_UNKNOWN` before its first fault, while no gateway answered `status` for seconds at a time. Starvation is the likely cause of both, but that is not proved.
+
 ## Later repeats
 
 Some of these tests were [repeated on a9c50f9f](old-failures.md).

@@ -29,6 +29,13 @@ Those on the client and the gateway have [their own file](bugs/leads-on-the-clie
 - **Leases.** A session that is older than the rounds which an `admit` loses is not told of a lease that was granted in them, until it renews. A lease can be lost by a client that needs over 1 s beyond its term to reconnect, or by a gRPC program that floods the connection by which it renews. With every disk taking 0.45 s to flush, a session of 3 s that was kept alive ended in one run of two.
 - **Clocks.** A cell that has followed fast clocks by under a minute stays ahead for up to 33 hours, with no alarm.
 - **Moves and dissents.** With three monitors, if one's machine dies in the round before another's move is committed, no `deploy` may change the cell until it is back. A log that is held for a dissent may make a small disk refuse writes.
+- **Seen or read while rules 8 were tested.**
+  - `status` on a freshly sown cell listed "rounds 1 to 0" as unchecked. By the code, any import whose third variant is slow can note that empty span.
+  - By the code, a log of rules 5 that 0.6.0 recovered and never started is refused as "rules 1005", without the step.
+  - A `verify` that fails through a dangling symlink to the cluster's store raises no alarm, by the code.
+  - An empty part of a deposit is finished by `chmod 0` and another `chmod`, since it then looks like GNU tar's placeholder.
+  - After `trash drop`, `undelete --since` takes a save by rename for a new file, since the record that told them apart is gone.
+  - A new or empty file with a temporary-looking name can be counted twice by a walk during which it is renamed.
 
 ## Tried, and no bug
 
