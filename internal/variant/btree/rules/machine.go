@@ -207,6 +207,7 @@ func (m *Machine) execute(round *variant.Round, p *plan, out *variant.Results) {
 	}
 	if clerk.isSince8() && clerk.gauge(meta.GaugeSwitched, 0) == 0 {
 		m.ledger.setGauge(gaugeKey{kind: meta.GaugeSwitched}, max(clerk.now, 1))
+		m.ledger.setGauge(gaugeKey{kind: meta.GaugeSwitchedAt}, int64(clerk.leaseTime))
 	}
 	announce := func(i int, t *touch) { *t = touch{lease: round.Decisions[i].ID, usesLeases: true} }
 	m.ledger.inTurns(len(round.Decisions), announce, func(i int) {

@@ -81,10 +81,18 @@ func (t *task) lastEnd(file *inode) retention {
 	remainder := int64(file.since + terms.settleMillis + 1000*terms.periodSeconds - t.leaseTime)
 	last := t.now + millis(remainder)
 	isLater := first.mode != 0 && remainder > 0 && last-first.until >= millis(meta.EndSlackMillis)
-	if isLater && t.isSince8() && first.until > t.gauge(meta.GaugeSwitched, 0) {
+	if isLater && t.isSince8() && !t.wasFreeAtSwitch(file) {
 		return retention{first.mode, last}
 	}
 	return first
+}
+
+// wasFreeAtSwitch says that a file's period had both begun and ended by the first round of rules 8.
+// The first end alone cannot tell, since an outage may carry wall time past it before the file has settled.
+func (t *task) wasFreeAtSwitch(file *inode) bool {
+	hadBegun := file.since+file.terms().settleMillis <= uint64(t.gauge(meta.GaugeSwitchedAt, 0))
+	hadEnded := file.firstEnd().until <= t.gauge(meta.GaugeSwitched, 0)
+	return hadBegun && hadEnded
 }
 
 // dueRetention returns the retention that an inode has in its node once it is fixed, or now if it cannot be.
