@@ -70,10 +70,17 @@ func (r *request) untilLastEnd(f *found) retention {
 	remainderMillis := int64(f.since + v.settleMillis + 1000*v.periodSeconds - r.leaseTime)
 	last := r.now + millis(remainderMillis)
 	isShort := term.mode != 0 && remainderMillis > 0 && last-term.until >= millis(meta.EndSlackMillis)
-	if isShort && underRules8(r, f) && term.until > r.gauge(meta.GaugeSwitched, 0) {
+	if isShort && underRules8(r, f) && !wasFreeAtSwitch(r, f) {
 		term.until = last
 	}
 	return term
+}
+
+// wasFreeAtSwitch says that a loose file's period had both begun and ended when rules 8 came, so that they must not lock it again.
+func wasFreeAtSwitch(r *request, f *found) bool {
+	hadBegun := f.since+f.vault().settleMillis <= uint64(r.gauge(meta.GaugeSwitchedAt, 0))
+	hadEnded := f.untilFirstEnd().until <= r.gauge(meta.GaugeSwitched, 0)
+	return hadBegun && hadEnded
 }
 
 func (r *request) effectiveRetention(f *found) retention {

@@ -93,6 +93,7 @@ func (r *request) apply(round *variant.Round, p *plan, out *variant.Results) {
 	r.leap = r.globals.Leap
 	if underRules8(r, nil) && r.gauge(meta.GaugeSwitched, 0) == 0 {
 		r.setGauge(meta.GaugeSwitched, 0, max(r.now, 1))
+		r.setGauge(meta.GaugeSwitchedAt, 0, int64(r.leaseTime))
 	}
 	for i := -decisionsAhead; i < 0; i++ {
 		r.warmDecisionsAfter(i, round.Decisions)
