@@ -67,6 +67,7 @@ func Start(disk *store.Store, resident *Resident, leaseTime uint64, now time.Dur
 	w.moveCount = w.moveRecord(0)
 	w.arrivalCount = w.recordedArrivals()
 	w.switched = w.gauge(meta.GaugeSwitched, 0)
+	w.switchedAt = uint64(w.gauge(meta.GaugeSwitchedAt, 0))
 	w.ledgers = map[uint64]*ledger{}
 	w.hasJobs = w.findsJob()
 	w.tallies.known = map[gaugeID]*tally{}

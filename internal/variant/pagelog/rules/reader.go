@@ -19,6 +19,7 @@ type moment struct {
 	// These repeat their records, for the sake of reads. A plan has none of them.
 	leapNumber, moveCount, arrivalCount uint64
 	switched                            int64
+	switchedAt                          uint64
 	// base is above the number of every inode that a view has. It is 0 for the serial stage and for plans, which no cached directory is too new for.
 	base uint64
 }

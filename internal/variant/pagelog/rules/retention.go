@@ -43,7 +43,8 @@ func (m *moment) ends(f *found) (first, last retention) {
 	first = v.from(f.ctime + int64(v.settleMillis)*millisecond)
 	remainderMillis := int64(f.since + v.settleMillis + v.periodSeconds*1000 - m.leaseTime)
 	last = retention{v.mode, m.now + remainderMillis*millisecond}
-	isProlonged := remainderMillis > 0 && last.until-first.until >= meta.EndSlackMillis*millisecond && first.until > m.switched
+	wasFreeAtSwitch := first.until <= m.switched && f.since+v.settleMillis <= m.switchedAt
+	isProlonged := remainderMillis > 0 && last.until-first.until >= meta.EndSlackMillis*millisecond && !wasFreeAtSwitch
 	if v.mode == 0 || !isProlonged || !m.isVersion8() {
 		return first, first
 	}

@@ -81,7 +81,7 @@ func (w *writer) apply(round *variant.Round, p *plan, out *variant.Results) {
 	w.whole = w.version // the round before
 	w.moment = moment{
 		version: versionOf(round.Number), last: w.last, now: round.WallTime, leaseTime: round.LeaseTime, rules: round.Rules,
-		leapNumber: w.globals.leap, moveCount: w.moveCount, arrivalCount: w.arrivalCount, switched: w.switched,
+		leapNumber: w.globals.leap, moveCount: w.moveCount, arrivalCount: w.arrivalCount, switched: w.switched, switchedAt: w.switchedAt,
 	}
 	w.seed = round.Seed
 	w.prefetched = 0
@@ -92,6 +92,8 @@ func (w *writer) apply(round *variant.Round, p *plan, out *variant.Results) {
 	if w.switched == 0 && w.isVersion8() {
 		w.switched = max(w.now, 1)
 		w.setGauge(meta.GaugeSwitched, 0, w.switched)
+		w.switchedAt = w.leaseTime
+		w.setGauge(meta.GaugeSwitchedAt, 0, int64(w.switchedAt))
 	}
 	before, arrivedBefore := w.globals, w.arrivalCount
 	for i, decision := range round.Decisions {
