@@ -6,8 +6,10 @@ import (
 	"sync"
 	"testing"
 
+	"ledgerline/api"
 	"ledgerline/client"
 	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/internal/lab/frozen"
 	"ledgerline/meta"
 )
 
@@ -164,4 +166,29 @@ func TestACursorOfRules5GivesNoOtherDirectorysChanges(t *testing.T) {
 	}
 	_, err = u.Do(ctx, &meta.Request{Op: meta.OpChanges, Path: "/a", Cursor: withoutSlot})
 	expect(t, err, meta.CursorExpired)
+}
+
+func TestACursorOfRules5GoesOnByItsDirectorysNumber(t *testing.T) {
+	const a, cursor = 2, 41 // the end of its feed
+	alice := meta.Caller{Name: "alice", User: meta.User{UID: 1, GID: 10}}
+	cell, ctx := gatewaytest.Start(t, 1), t.Context()
+	cell.Restore(frozen.Records(t, "feeds-of-rules-5"))
+	u := join(t, cell, alice, ample)
+	must(u.Create(ctx, "/a/unread", 0o644, client.Content{}))
+	expect(t, u.Rename(ctx, "/a", "/b", meta.Exchange), meta.OK)
+	_, err := u.Do(ctx, &meta.Request{Op: meta.OpChanges, Path: "/b", Cursor: cursor})
+	expect(t, err, meta.CursorExpired)
+
+	program, byInode := byGRPC(t, []*gatewaytest.Cell{cell}, 0, alice), &api.ChangesRequest{At: a, Cursor: cursor}
+	if events := must(program.Changes(ctx, byInode)).Events; len(events) == 0 || events[0].Path != "unread" {
+		t.Errorf("over gRPC it went on with %v", events)
+	}
+	must(must(program.Watch(ctx, byInode)).Recv())
+
+	// The cursors from there on go with a path.
+	watcher := u.client.Resume(a, cursor)
+	if event := must(watcher.Next(ctx)); event.Path != "unread" {
+		t.Errorf("by number it went on at %q", event.Path)
+	}
+	must(u.Do(ctx, &meta.Request{Op: meta.OpChanges, Path: "/b", Cursor: watcher.Cursor()}))
 }

@@ -114,6 +114,7 @@ type story struct {
 	readable map[reading]bool
 	// hasOpened says that a directory's access has been set anew, and hasMovedDirectory that only privacy can be checked.
 	hasOpened, hasMovedDirectory bool
+	movesDirectories             bool
 }
 
 func pick[T any](random *rand.Rand, among ...T) T { return among[random.IntN(len(among))] }
@@ -207,7 +208,7 @@ func (s *story) spoil() {
 		s.changed[a.Inode] = true
 		s.try(s.access(name, a.Type))
 		s.hasOpened = s.hasOpened || isDirectory(&a)
-	case choice == 6 && s.isWild && isDirectory(&a):
+	case choice == 6 && s.movesDirectories && isDirectory(&a):
 		s.hasMovedDirectory = s.try(meta.Request{Op: meta.OpRename, Flags: meta.NoReplace, Path: name, ToPath: s.place("m", "n")}) || s.hasMovedDirectory
 	case choice == 6 && s.isWild && !isDirectory(&a):
 		s.renamed = append(s.renamed, name)
@@ -282,38 +283,44 @@ func (s *story) checkTree() {
 
 func TestAnyHistoryIsUndoneByRunsThatAreKilledAndResumed(t *testing.T) {
 	for seed := range *histories {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			s := &story{rig: newRig(t), random: rand.New(rand.NewPCG(seed, 0)), changed: map[uint64]bool{}, linked: map[uint64]bool{}}
-			s.cell.Decide(func(int, []meta.Call) gatewaytest.Fate { return gatewaytest.Answered }) // no caches
-			s.send(meta.Request{Op: meta.OpMkdir, Path: "/t", Mode: 0o755})
-			s.tell(35, s.grow)
-			s.former, s.isWild = s.snapshot("/t"), seed%2 == 1
-			s.readable = s.former.readings()
-			how := Restoration{Since: time.Now(), Replace: true}
-			s.tell(5+s.random.IntN(40), s.spoil)
-			s.now = s.snapshot("/t")
-			for range 3 {
-				s.killedUndelete(gatewaytest.Admin, how, "/t", "", s.random.IntN(12))
-				s.checkPrivacy()
-			}
-			for run := range 2 {
-				totals, err := s.undelete(how, "/t", "")
-				if err != nil && !errors.Is(err, ErrNotInTrash) || run == 1 && totals.Copied > 0 {
-					t.Errorf("run %d: %+v, %v", run, totals, err)
-				}
-				t.Log(s.failures)
-				s.checkPrivacy()
-				if !s.hasMovedDirectory {
-					s.checkTree()
-				}
-				maps.DeleteFunc(s.failures, func(name string, err error) bool {
-					isInDoubt := s.linked[s.former[name].Inode] || s.former[name].Inode == 0
-					return err == errWasPrivate && isInDoubt ||
-						s.isWild && slices.Contains([]error{errNoDirectory, errOtherDirectory, errNowADirectory, errWasPrivate}, err)
-				})
-				s.failed(nil)
-			}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { undoHistory(t, seed, false) })
+		// Such a move excuses the tree from its check, so it comes in a history of its own.
+		if seed%2 == 1 {
+			t.Run(fmt.Sprint(seed, " with moved directories"), func(t *testing.T) { undoHistory(t, seed, true) })
+		}
+	}
+}
+
+func undoHistory(t *testing.T, seed uint64, movesDirectories bool) {
+	t.Parallel()
+	s := &story{rig: newRig(t), random: rand.New(rand.NewPCG(seed, 0)), changed: map[uint64]bool{}, linked: map[uint64]bool{}, movesDirectories: movesDirectories}
+	s.cell.Decide(func(int, []meta.Call) gatewaytest.Fate { return gatewaytest.Answered }) // no caches
+	s.send(meta.Request{Op: meta.OpMkdir, Path: "/t", Mode: 0o755})
+	s.tell(35, s.grow)
+	s.former, s.isWild = s.snapshot("/t"), seed%2 == 1
+	s.readable = s.former.readings()
+	how := Restoration{Since: time.Now(), Replace: true}
+	s.tell(5+s.random.IntN(40), s.spoil)
+	s.now = s.snapshot("/t")
+	for range 3 {
+		s.killedUndelete(gatewaytest.Admin, how, "/t", "", s.random.IntN(12))
+		s.checkPrivacy()
+	}
+	for run := range 2 {
+		totals, err := s.undelete(how, "/t", "")
+		if err != nil && !errors.Is(err, ErrNotInTrash) || run == 1 && totals.Copied > 0 {
+			t.Errorf("run %d: %+v, %v", run, totals, err)
+		}
+		t.Log(s.failures)
+		s.checkPrivacy()
+		if !s.hasMovedDirectory {
+			s.checkTree()
+		}
+		maps.DeleteFunc(s.failures, func(name string, err error) bool {
+			isInDoubt := s.linked[s.former[name].Inode] || s.former[name].Inode == 0
+			return err == errWasPrivate && isInDoubt ||
+				s.isWild && slices.Contains([]error{errNoDirectory, errOtherDirectory, errNowADirectory, errWasPrivate}, err)
 		})
+		s.failed(nil)
 	}
 }

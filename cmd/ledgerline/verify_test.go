@@ -1,6 +1,8 @@
 package main
 
 import (
+	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -10,6 +12,7 @@ import (
 	"testing"
 
 	"ledgerline/blob"
+	"ledgerline/client/archive"
 	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/meta"
 )
@@ -50,6 +53,33 @@ func TestADamagedDepositShowsInTheStatusUntilItIsRepaired(t *testing.T) {
 	}
 	must(0, runLine(t, io.Discard, "get /scans back"))
 	mustHold(t, read(t, "back/deed"), "abc")
+}
+
+func TestARepairWhoseFindingsCannotBeKeptFailsTheRun(t *testing.T) {
+	cell, c, _ := startWithSession(t)
+	t.Chdir(t.TempDir())
+	must(0, os.Mkdir("store", 0o700))
+	must(0, blob.Assign(t.Context(), c, "store", blob.RequireContents))
+	must(0, os.WriteFile("deed", []byte("abc"), 0o644))
+	must(0, runLine(t, io.Discard, "put deed /deed"))
+	must(0, os.CopyFS("second", os.DirFS("store")))
+	must(0, os.Remove(filepath.Join("store", must(c.Stat(t.Context(), "/deed")).Locator)))
+	mustHold(t, fmt.Sprint(runLine(t, io.Discard, "verify")), "damaged or missing: 1")
+	cell.DecideWithCaches(func(_ int, calls []meta.Call) gatewaytest.Fate { // Decide would show copies
+		for i := range calls {
+			if calls[i].Op == meta.OpSetXattr || calls[i].Op == meta.OpRemoveXattr {
+				calls[i].Caller = gatewaytest.User // who may not
+			}
+		}
+		return gatewaytest.Answered
+	})
+	err := runLine(t, io.Discard, "verify --repair-from second")
+	if !errors.Is(err, archive.ErrFindingsNotKept) {
+		t.Errorf("verify gave %v", err)
+	}
+	var out strings.Builder
+	must(0, runLine(t, &out, "status"))
+	mustHold(t, out.String(), "DEGRADED")
 }
 
 func TestAStatusThatCannotReadTheFindingsRaisesAnAlarm(t *testing.T) {

@@ -96,6 +96,23 @@ func TestADepositWhoseAllocationWasNotSavedStaysUnlocked(t *testing.T) {
 	})
 }
 
+func TestADepositWhoseWriteWasNotSavedStaysUnlocked(t *testing.T) {
+	underEachRules(t, func(t *testing.T, r *rig) {
+		r.makeVault("v")
+		r.ok(r.session.SetQuota(t.Context(), "v", 100, quotaBytes))
+		m := r.mountSynchronous()
+		file := r.open(m.path("v/f"))
+		must(file.WriteString("one"))
+		_, err := file.WriteString(tooMuch)
+		r.want(err, syscall.ENOSPC)
+		r.ok(r.session.SetQuota(t.Context(), "v", 100, mebibyte))
+		r.want(file.Close(), syscall.ENOSPC)
+		r.awaitReleases(m)
+		r.expectUnlocked("v/f")
+		r.holds(m.path("v/f"), "one")
+	})
+}
+
 func TestABlankDepositThatOutlivesASessionSettles(t *testing.T) {
 	underEachRules(t, func(t *testing.T, r *rig) {
 		r.makeVault("v")
@@ -113,6 +130,21 @@ func TestABlankDepositThatOutlivesASessionSettles(t *testing.T) {
 		r.awaitLock("v/empty")
 		r.awaitLock("v/holes")
 		r.expectUnlocked("v/stand-in")
+	})
+}
+
+func TestADepositThatGoesOnThroughAnOutageStaysUnlockedIfItsMountDies(t *testing.T) {
+	underEachRules(t, func(t *testing.T, r *rig) {
+		r.makeVault("v")
+		m := r.mountWith(r.dialImpatiently(), 0)
+		file := r.depositPart(m, "v/f")
+		endOutage := r.decideFor(meta.OpSetAttr, gatewaytest.NoMajority)
+		_, err := file.WriteString("rest")
+		endOutage()
+		r.ok(err)
+		gatewaytest.Eventually(t, "the cell is told", func() bool { return r.isPart("v/f") })
+		r.kill(m)
+		r.expectUnlocked("v/f")
 	})
 }
 
@@ -155,9 +187,9 @@ func TestUnderRules7ADepositOfTwoMountsStaysUnlockedIfOneBreaksOff(t *testing.T)
 		_, err := first.WriteAt([]byte("rest"), maxFileBytes)
 		r.want(err, syscall.EFBIG)
 		r.want(first.Close(), syscall.EFBIG)
-		r.awaitReleases(here)
 		r.ok(second.Close())
 	}
+	r.awaitReleases(here)
 	r.awaitReleases(there)
 	r.expectUnlocked(names...)
 }
