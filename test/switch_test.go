@@ -31,11 +31,8 @@ func TestACellOfTheLastReleaseIsUpgradedAndSwitchedUnderLoad(t *testing.T) {
 	r := start(t, setup{machines: 3, release: release6})
 	expectNothingLost := r.holdStores()
 	h := r.fillFixtures(release6, r.Deployment())
-	save := func(text string) {
-		h.inOldMount(func(dir string) { h.must(os.WriteFile(dir+"/busy/saved", []byte(text), 0o644)) })
-	}
 	for _, text := range []string{"first", "second", "third"} {
-		save(text)
+		h.save(text)
 	}
 	h.expectRefusal("m1", "switch-rules", fmt.Sprint(meta.Rules7+1))
 
@@ -52,27 +49,37 @@ func TestACellOfTheLastReleaseIsUpgradedAndSwitchedUnderLoad(t *testing.T) {
 	h.expectOldMountWorks()
 	h.expectStillBarred()
 
-	// The trash of both versions outlives the collect of both releases.
-	save("fourth")
-	h.old("collect")
-	r.mustCommand("collect")
-	store, err := blob.Open(h.patiently(), h.client, "")
-	h.must(err)
-	busy := h.do(meta.Request{Op: meta.OpStat, Path: "/busy"}).Attr.Inode
-	records := h.do(meta.Request{Op: meta.OpTrash, At: busy, Name: "saved"}).Trash
-	slices.SortFunc(records, func(a, b meta.Trashed) int { return cmp.Compare(a.Version, b.Version) })
-	if len(records) != 3 {
-		t.Fatalf("the trash has %+v", records)
-	}
-	for i, text := range []string{"first", "second", "third"} {
-		h.expectContents(store, &records[i].Attr, text)
-	}
+	h.save("fourth")
+	h.expectOverwritesKept(meta.Overwritten)
 
 	r.serve()
 	r.mustCommand("fsck")
 	r.expectNoErrors()
 	r.expectEjectedOnly()
 	expectNothingLost()
+}
+
+func (h *fixtures) save(text string) {
+	h.inOldMount(func(dir string) { h.must(os.WriteFile(dir+"/busy/saved", []byte(text), 0o644)) })
+}
+
+// expectOverwritesKept follows four saves, of which the last came after the switch.
+// The trash of both versions must outlive the collect of both releases.
+func (h *fixtures) expectOverwritesKept(second meta.TrashKind) {
+	h.Helper()
+	h.old("collect")
+	h.mustCommand("collect")
+	store, err := blob.Open(h.patiently(), h.client, "")
+	h.must(err)
+	busy := h.do(meta.Request{Op: meta.OpStat, Path: "/busy"}).Attr.Inode
+	records := h.do(meta.Request{Op: meta.OpTrash, At: busy, Name: "saved"}).Trash
+	slices.SortFunc(records, func(a, b meta.Trashed) int { return cmp.Compare(a.Version, b.Version) })
+	if len(records) != 3 || records[1].Kind != second || records[2].Kind != meta.Overwritten {
+		h.Fatalf("the trash has %+v", records)
+	}
+	for i, text := range []string{"first", "second", "third"} {
+		h.expectContents(store, &records[i].Attr, text)
+	}
 }
 
 // The warden of 0.6.0 starts the executors by links with their former names. This release's, at the end, has none.
@@ -126,7 +133,7 @@ func TestACellOfRules6ComesForwardByWayOfTheLastRelease(t *testing.T) {
 	r.boot(cell.Options{Dir: dir, Programs: r.installed, Machines: 3, Settings: "standbys = 1"})
 	h := r.fillFixtures(release5, r.Deployment())
 	for _, text := range []string{"first", "second", "third"} {
-		h.inOldMount(func(dir string) { h.must(os.WriteFile(dir+"/busy/saved", []byte(text), 0o644)) })
+		h.save(text)
 	}
 	h.expectRefusal("`ledgerline switch-rules 7` first", "deploy", r.ClusterFile(), "--dir", r.Deployment())
 	stale := r.inject(cell.OnMachine(cell.RollBack, "c").Lasting(untilHealed))
@@ -145,11 +152,8 @@ func TestACellOfRules6ComesForwardByWayOfTheLastRelease(t *testing.T) {
 	r.awaitLoggedByWarden("c", "from before the cell's upgrade")
 	h.expectWhole()
 	h.expectStillBarred()
-	busy := h.do(meta.Request{Op: meta.OpStat, Path: "/busy"}).Attr.Inode
-	records := h.do(meta.Request{Op: meta.OpTrash, At: busy, Name: "saved"}).Trash
-	if !slices.ContainsFunc(records, func(t meta.Trashed) bool { return t.Kind == meta.OverwrittenAgain }) {
-		t.Errorf("the trash has %+v", records)
-	}
+	h.save("fourth")
+	h.expectOverwritesKept(meta.OverwrittenAgain)
 	h.expectClientRefused(release5, "its first frame is of kind 4")
 	h.expectNewBackupWhole()
 }
