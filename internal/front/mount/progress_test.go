@@ -175,10 +175,10 @@ func TestUnderRules7ADepositOfTwoMountsStaysUnlockedIfOneBreaksOff(t *testing.T)
 	r := newRigUnder(t, meta.Rules7)
 	r.makeVault("v")
 	here, there := r.mount(), r.mount()
-	names := []string{"v/idle", "v/writing"}
+	names := []string{"v/idle", "v/writing", "v/idle, racing", "v/writing, racing"}
 	for _, name := range names {
 		first, second := r.depositPart(here, name), r.open(there.path(name))
-		if name == "v/writing" {
+		if strings.HasPrefix(name, "v/writing") {
 			r.ok(writingAt("next", 8)(first))
 			r.awaitAsking(here, first)
 		}
@@ -187,6 +187,9 @@ func TestUnderRules7ADepositOfTwoMountsStaysUnlockedIfOneBreaksOff(t *testing.T)
 		_, err := first.WriteAt([]byte("rest"), maxFileBytes)
 		r.want(err, syscall.EFBIG)
 		r.want(first.Close(), syscall.EFBIG)
+		if !strings.HasSuffix(name, "racing") {
+			r.awaitReleases(here) // so that the second's close follows the first's mark
+		}
 		r.ok(second.Close())
 	}
 	r.awaitReleases(here)
