@@ -73,3 +73,15 @@ Test: `TestAMergeGivesNoMtimeFromBeforeItsOwnWrite`.
 
 What remains takes a save without a list: a `touch` after it is replaced with a later present, and a time that came with it counts as set at the save. The known test `TestAMergeKeepsTheTimeOfATouchAfterAFirstSave` shows the first.
 A list for every save would end both between mounts, at twice the objects for nearly every file. Other clients store none.
+
+## The fourth fix
+
+The attributes after a `touch` are not those of a save after all: it sets the atime too, and no save does. A time that is all three of atime, mtime and ctime now stands, whichever client has set it. That costs nothing.
+
+`touch -m` leaves the atime. A mount now gives the same mtime once more, which moves the ctime past it, at one more write for that call alone. To date it by the mount's clock would save the write, but that clock may be wrong.
+
+Test: `TestAMergeKeepsTheTimeOfATouchAfterAFirstSave`, now an ordinary one, with both kinds of `touch` after a mount's save and the API's.
+
+What remains is a present mtime alone, from a client that makes no such mark. A save, and then that, leaves the same attributes and version as two saves that the cell dates, and the first has no list.
+The merge must give two saves a later time, or `rsync` would miss it. So the merging mount cannot be right about both. The known test `TestAMergeKeepsAnMtimeThatTheAPISetsToNowAfterAFirstSave` shows it.
+Nor does a save without a list say when its time was set. For a new mount that leaves the 0.1 s before a first save, and to end that would take a list for each file that `cp -p` or `tar` makes.

@@ -38,3 +38,24 @@ From a handle's first mapped write on, the mount now watches its opener and the 
 That costs two pidfds for such a handle. A writer that is neither of the two, or that the mount cannot see, still counts as finished once it is dead.
 
 Test: `TestAForcedUnmountSavesNothingOfAMappingThatItKills`.
+
+## Attacked again
+
+A child inherited the mapping, and wrote to a page that its parent had faulted in. `umount -f` of a paused mount killed it, its page replaced the saved file, and the mount exited 0, where 0.6.0 kept the file and exited 1.
+`umount -f -l` did the same, also to a writer outside the mount's PID namespace, and in 0.6.0 too.
+
+The mount looked for signs of a death, and saved if it found none. After an unmount that it knows to be forced, it now saves only if it can see that nobody has died. The opener must be alive, and all that it has started since the open, and none may have waited for a child or ignore `SIGCHLD`.
+That costs one more read of `/proc` for each open for both reading and writing.
+
+An unmount is known to be forced if the mount stays on its directory, or if it is on a loop device and Linux has sent no `FUSE_DESTROY`. That was not used before, and shows `umount -f -l`.
+
+| Option | Verdict |
+|---|---|
+| Save nothing after a forced unmount. | That is this bug as first reported. |
+| Look for all mappers when a page comes. | A later fork is missed, and a mapper may have its memory locked until the page is taken. |
+| Ask for the proof after every unmount. | The last exit after `umount -l` ends the connection and can drop the release, so a linker's finished output would be lost. |
+
+Tests: `TestAForcedUnmountSavesNothingOfAWriterThatItHasNotWatched` and `TestAnOrdinaryUnmountSavesTheMappingOfAWriterThatHasExited`.
+
+What remains is `umount -f -l` on a mount without a loop device, to which Linux sends the same as for an ordinary unmount. That still goes by the two watched processes, as the known test `TestALazyForcedUnmountWithoutADiskSavesNoPart` shows.
+By the code, a writer also passes for finished if it catches `SIGBUS`, unmaps and lives on before the mount looks, or if it was sent the descriptor over a socket and another has faulted after it.

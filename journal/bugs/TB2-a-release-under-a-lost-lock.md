@@ -58,3 +58,9 @@ Only the opener's own unlock still drops, and only what nobody has open or mappe
 To keep it for all of the user's files would let one that is over its quota stop each of her locks on every other machine.
 
 Tests: `TestALockThatNobodyCanBeToldAboutLastsUntilWhatWasMappedIsSaved` and `TestAFailedUnlockDropsNothingThatIsStillMapped`.
+
+## A lock that never ended
+
+Only a release tried the save again. If the mount could not see a mapping that was still there, none came, and other machines got no lock until that ended, though the store was back. The wait for the save now makes its own tries.
+
+Test: `TestALockThatOutlastsAHiddenMappingEndsOnceTheStoreIsBack`.

@@ -23,11 +23,12 @@ func (m *Mount) releaseClosedFiles() (err error) {
 		held[h] = h.writes() && m.fs.holdsForWriting(cmp.Or(h.process, h.writingOpener), h.node) // first, since the cut may end that process
 	}
 	isBusy := len(open) > 0 && m.fs.staysOnItsDirectory()
+	isForced := isBusy || m.fs.server.awaitsDestroy.Load()
 	inUse := map[*node]bool{}
 	for _, h := range open {
 		h.released.Store(true)
 		h.view.endWriting()
-		held[h] = held[h] || h.writes() && (!h.mayBeClosed.Load() || m.fs.isHeldByAnybody(h.node) || h.mayHaveDiedOfAbort(isBusy))
+		held[h] = held[h] || h.writes() && (!h.mayBeClosed.Load() || m.fs.isHeldByAnybody(h.node) || h.mayHaveDiedOfAbort(isForced))
 		// Only mappings write after the last close. So on a busy mount no other file has anything left that is worth the risk of a hidden holder.
 		mayBeHeld := h.writes() && isBusy && (h.process == 0 || !h.unreported.Load())
 		if held[h] || mayBeHeld {
@@ -85,10 +86,15 @@ func (h *handle) forgetMappers() {
 }
 
 // mayHaveDiedOfAbort reports whether a mapping may have ended only because its next fault gave SIGBUS. A program may catch that and exit.
-func (h *handle) mayHaveDiedOfAbort(isBusy bool) bool {
+// After an unmount that is known to be forced, it takes proof that nobody who could have had the mapping has ended.
+func (h *handle) mayHaveDiedOfAbort(isForced bool) bool {
 	h.node.work.Lock()
 	defer h.node.work.Unlock()
-	return h.unreported.Load() && slices.ContainsFunc(h.mappers, func(p *watchedProcess) bool { return p.wasKilled() || isBusy && p.isGone() })
+	if !h.unreported.Load() {
+		return false
+	}
+	hasEnded := func(p *watchedProcess) bool { return p.wasKilled() || isForced && p.isGone() }
+	return slices.ContainsFunc(h.mappers, hasEnded) || isForced && !h.heirs.areAllAlive()
 }
 
 // holdsForWriting reports whether a process has a descriptor or a mapping through which it can write a file.

@@ -240,3 +240,41 @@ func TestAMergeGivesNoMtimeFromBeforeItsOwnWrite(t *testing.T) {
 		}
 	}
 }
+
+func TestAMergeKeepsTheTimeOfATouchAfterAFirstSave(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	saves := map[string]func(other *os.File, name string){
+		"by a mount": func(other *os.File, _ string) { must(other.WriteString("BB")) },
+		"by the API": func(_ *os.File, name string) {
+			content := must(r.store.Put(r.Context(), must(r.client.Stat(r.Context(), name)), strings.NewReader("BB"), 2))
+			must(r.session.Do(r.Context(), &meta.Request{
+				Op: meta.OpSetAttr, Path: name, Set: meta.SetContent, Size: content.Size, Digest: content.Digest, Value: content.Locator,
+			}))
+		},
+	}
+	touches := map[string][]unix.Timespec{
+		"touch":    {{Nsec: unix.UTIME_NOW}, {Nsec: unix.UTIME_NOW}},
+		"touch -m": {{Nsec: unix.UTIME_OMIT}, {Nsec: unix.UTIME_NOW}},
+		"touch -a": {{Nsec: unix.UTIME_NOW}, {Nsec: unix.UTIME_OMIT}},
+	}
+	for kind, save := range saves {
+		for touch, times := range touches {
+			name := touch + " after a save " + kind
+			other := r.open(there.path(name))
+			mine := r.openWith(here.path(name), os.O_WRONLY|os.O_APPEND)
+			must(mine.WriteString("A"))
+			written := must(mine.Stat()).ModTime()
+			r.awaitAsking(here, mine)
+			save(other, name)
+			r.ok(other.Close())
+			r.ok(unix.UtimesNanoAt(unix.AT_FDCWD, other.Name(), times, 0))
+			theirs := must(os.Stat(other.Name())).ModTime()
+			r.ok(mine.Close())
+			after := must(os.Stat(other.Name())).ModTime()
+			if after.Before(written) || touch != "touch -a" && !after.Equal(theirs) {
+				t.Errorf("%s: it was written at %v and dated %v, and is now %v", name, written, theirs, after)
+			}
+		}
+	}
+}

@@ -230,6 +230,9 @@ func (fs *filesystem) sendAttributes(n *node, header *fuse.InHeader, request *me
 		return staleIfGone(err)
 	}
 	fs.observe(n, &reply.Attr)
+	if request.Set&(meta.SetMtimeNow|meta.SetAtimeNow) == meta.SetMtimeNow {
+		fs.markTouch(n, p, &reply.Attr, request.As)
+	}
 	if hadNoMode && request.Set&meta.SetMode != 0 {
 		fs.noteFirstMode(n)
 	}

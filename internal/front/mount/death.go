@@ -14,19 +14,42 @@ import (
 
 // isDyingBySignal goes by a thread's exit status. The flag PF_SIGNALED would not do: every thread has that if another has called exit.
 func isDyingBySignal(thread uint32) bool {
-	// The fields are numbered as in proc_pid_stat(5), and exiting is PF_EXITING.
-	const firstAfterName, flagsField, statusField, exiting = 3, 9, 52, 0x4
+	stat := statOf(thread)
+	return stat.isExiting && stat.status.Signaled()
+}
+
+// processStat has some fields of proc_pid_stat(5). It is zero for a thread that /proc does not show.
+type processStat struct {
+	isShown, isExiting bool
+	status             unix.WaitStatus
+	parent             uint32
+	// startTick is by currentTick.
+	startTick uint64
+	// reapedFaults grows with each child that it waits for, unless it ignoresChildren.
+	reapedFaults    uint64
+	ignoresChildren bool
+}
+
+func statOf(thread uint32) processStat {
+	// The fields are numbered as in the manual, and exiting is PF_EXITING.
+	const firstAfterName, parentField, flagsField, faultsField, startField, ignoredField, statusField, exiting = 3, 4, 9, 11, 22, 33, 52, 0x4
 	if !isSeen(thread) {
-		return false
+		return processStat{}
 	}
 	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", thread)) // the thread may be hidden from the mount
 	fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))
 	if len(fields) <= statusField-firstAfterName {
-		return false
+		return processStat{}
 	}
-	flags, _ := strconv.ParseUint(fields[flagsField-firstAfterName], 10, 32)
-	status, _ := strconv.ParseUint(fields[statusField-firstAfterName], 10, 32)
-	return flags&exiting != 0 && unix.WaitStatus(status).Signaled()
+	number := func(field int) uint64 {
+		value, _ := strconv.ParseUint(fields[field-firstAfterName], 10, 64)
+		return value
+	}
+	return processStat{
+		isShown: true, isExiting: number(flagsField)&exiting != 0, status: unix.WaitStatus(number(statusField)),
+		parent: uint32(number(parentField)), startTick: number(startField),
+		reapedFaults: number(faultsField), ignoresChildren: number(ignoredField)&(1<<(unix.SIGCHLD-1)) != 0,
+	}
 }
 
 // watchedProcess is one whose end the mount may have to judge after its parent has waited for it. Nil is no process.

@@ -85,6 +85,8 @@ type handle struct {
 	unreported atomic.Bool
 	// mappers are the processes that are likeliest to have made those writes. The work lock guards it.
 	mappers []*watchedProcess
+	// heirs may have inherited a mapping of it. It is zero unless the handle reads and writes.
+	heirs heirs
 	// since is the number that its open has among the attempts.
 	since uint64
 	// mayBeClosed says that a close has followed its open, and every call that has changed the file through it.
@@ -336,6 +338,9 @@ func (h *handle) noteOpener(caller fuse.Caller) {
 		h.process = processOf(caller)
 	} else {
 		h.writingOpener = processOf(caller)
+	}
+	if h.reads() && h.writes() {
+		h.heirs = heirsOf(h.process)
 	}
 }
 

@@ -8,11 +8,11 @@ import (
 	"strings"
 	"testing"
 
-	"golang.org/x/sys/unix"
+	"ledgerline/meta"
 )
 
-// TestAMergeKeepsTheTimeOfATouchAfterAFirstSave is explained in journal/bugs/RJ2-a-merge-and-a-later-mtime.md.
-func TestAMergeKeepsTheTimeOfATouchAfterAFirstSave(t *testing.T) {
+// TestAMergeKeepsAnMtimeThatTheAPISetsToNowAfterAFirstSave is explained in journal/bugs/RJ2-a-merge-and-a-later-mtime.md.
+func TestAMergeKeepsAnMtimeThatTheAPISetsToNowAfterAFirstSave(t *testing.T) {
 	r := newRig(t)
 	here, there := r.mount(), r.mount()
 	other := r.open(there.path("f"))
@@ -21,7 +21,7 @@ func TestAMergeKeepsTheTimeOfATouchAfterAFirstSave(t *testing.T) {
 	r.awaitAsking(here, mine)
 	must(other.WriteString("BB"))
 	r.ok(other.Close())
-	r.ok(unix.UtimesNanoAt(unix.AT_FDCWD, there.path("f"), nil, 0))
+	must(r.session.Do(t.Context(), &meta.Request{Op: meta.OpSetAttr, Path: "f", Set: meta.SetMtimeNow}))
 	theirs := must(os.Stat(there.path("f"))).ModTime()
 	r.ok(mine.Close())
 	if after := must(os.Stat(there.path("f"))).ModTime(); !after.Equal(theirs) {

@@ -190,6 +190,7 @@ func (fs *filesystem) connect() (*server, error) {
 	fs.moves.begin()
 	s, why := newServer(fs, fs.attachToDisk)
 	if why == nil {
+		s.awaitsDestroy.Store(true)
 		return s, nil
 	}
 	s, err := newServer(fs, fs.attachPlainly)

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -26,6 +27,7 @@ const (
 	opReleaseDir = 29
 	opSetLkw     = 33
 	opCreate     = 35
+	opDestroy    = 38
 	opSyncfs     = 50
 
 	notifyInvalidate = 2
@@ -66,6 +68,8 @@ type server struct {
 	working   sync.WaitGroup
 	// streak belongs to the goroutine whose turn it is to read.
 	streak streak
+	// awaitsDestroy says that Linux announces an ordinary unmount, as it does for a mount on a disk, and has yet to.
+	awaitsDestroy atomic.Bool
 }
 
 // newServer mounts by attach, which returns the device, and answers the kernel's first request.
@@ -125,6 +129,9 @@ func (s *server) take(request []byte) (stillReads bool) {
 		defer s.working.Done()
 	}
 	s.streak.count(request)
+	if opcodeOf(request) == opDestroy {
+		s.awaitsDestroy.Store(false)
+	}
 	switch {
 	case opcodeOf(request) == opRelease:
 		var release fuse.ReleaseIn

@@ -114,6 +114,9 @@ func (t *laterTimes) wasSetAfter(moment int64, file *meta.Attr, saved contents.D
 // written, or 0. The cell takes that time if it lies between the former mtime and its own present, and otherwise dates the save itself.
 func (t *laterTimes) mayBeOfSave(moment int64, file *meta.Attr, written int64) bool {
 	isCells := file.Mtime == file.Ctime
+	if isCells && file.Atime == file.Mtime && file.Ctime != t.replacedCtime {
+		return false // a touch gives the atime too, and a save does not
+	}
 	if written != 0 {
 		return file.Mtime == written || isCells && (file.Mtime < written || written <= t.replacedMtime)
 	}
@@ -258,6 +261,19 @@ func (fs *filesystem) correctMtime(n *node, saved *draft, request meta.Request) 
 	reply, err := fs.reach(n, saved.handle.place, request, fs.cell.do)
 	if err == nil {
 		n.observe(&reply.Attr)
+	}
+}
+
+// markTouch follows a touch of the mtime alone, which leaves the attributes of a save that the cell has dated.
+// To give the same mtime again moves the ctime past it. It reports no failure, since the time is set either way.
+func (fs *filesystem) markTouch(n *node, p place, touched *meta.Attr, user *meta.User) {
+	if touched.Type != meta.TypeFile || touched.Size == 0 || !fs.shared && !fs.maySetTimes(user, n) {
+		return
+	}
+	request := meta.Request{Op: meta.OpSetAttr, Set: meta.SetMtime, Mtime: touched.Mtime, IfVersion: touched.Version, As: fs.vetted()}
+	reply, err := fs.reach(n, p, request, fs.cell.do)
+	if err == nil {
+		fs.observe(n, &reply.Attr)
 	}
 }
 

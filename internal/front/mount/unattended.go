@@ -211,6 +211,16 @@ func (fs *filesystem) saveBeforeUnlock(ending locks, byClose bool) (failure erro
 	return failure
 }
 
+// saveGuarded tries for the handles that no release is trying for. The mount has not found their mappings, which may never end.
+func (fs *filesystem) saveGuarded(l *lease) {
+	for key := range l.unsaved.Range {
+		if h := key.(*handle); !h.released.Load() {
+			_ = fs.saveUnreported(h) // the lease then stays
+			fs.updateKernel(h.node)
+		}
+	}
+}
+
 // guardsUnsaved reports whether a release is still trying to save what was written under a lease.
 func (l *lease) guardsUnsaved() bool {
 	for key := range l.unsaved.Range {
@@ -224,11 +234,15 @@ func (l *lease) guardsUnsaved() bool {
 // releaseOnceSaved is for a lease whose lock has been given up. It keeps only other machines out, since this one shows the unsaved changes.
 func (fs *filesystem) releaseOnceSaved(l *lease) {
 	fs.Log.Warn("other machines get no lock that was given up here until what was written under it through a mapping is saved")
-	for l.guardsUnsaved() {
+	for rest, tried := firstRetry, time.Now(); l.guardsUnsaved(); {
 		select {
 		case <-fs.ending:
 			return // it ends with the session, after the last try
 		case <-time.After(longestPoll):
+		}
+		if time.Since(tried) > rest {
+			fs.saveGuarded(l)
+			rest, tried = min(2*rest, longestRetry), time.Now()
 		}
 	}
 	if fs.releaseLease(l) {

@@ -200,3 +200,23 @@ func TestAFailedUnlockDropsNothingThatIsStillMapped(t *testing.T) {
 	r.ok(mapping.sync())
 	r.holds(there.path("new"), linked)
 }
+
+func TestALockThatOutlastsAHiddenMappingEndsOnceTheStoreIsBack(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	guard := r.open(here.path("lock"))
+	r.ok(flock(guard, syscall.LOCK_EX))
+	r.linkByItself(here.path("new"))
+	must(os.Stat(here.path("new"))) // Linux hands over its pages
+	r.ok(os.Rename(r.storeDir, r.storeDir+".away"))
+	device := here.fs.device.Swap(0) // it then finds no mapping in /proc
+	err := flock(guard, syscall.LOCK_UN)
+	here.fs.device.Store(device)
+	next := r.open(there.path("lock"))
+	early := flock(next, syscall.LOCK_EX|syscall.LOCK_NB)
+	r.ok(os.Rename(r.storeDir+".away", r.storeDir))
+	r.ok(err)
+	r.want(early, syscall.EAGAIN)
+	gatewaytest.Eventually(t, "the lock is free", func() bool { return flock(next, syscall.LOCK_EX|syscall.LOCK_NB) == nil })
+	r.holds(there.path("new"), linked)
+}
