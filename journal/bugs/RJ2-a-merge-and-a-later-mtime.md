@@ -84,4 +84,5 @@ Test: `TestAMergeKeepsTheTimeOfATouchAfterAFirstSave`, now an ordinary one, with
 
 What remains is a present mtime alone, from a client that makes no such mark. A save, and then that, leaves the same attributes and version as two saves that the cell dates, and the first has no list.
 The merge must give two saves a later time, or `rsync` would miss it. So the merging mount cannot be right about both. The known test `TestAMergeKeepsAnMtimeThatTheAPISetsToNowAfterAFirstSave` shows it.
+A recent time that `touch -r` copies from another file has the mark of a write, and is replaced too. The attributes are those of a save of a write at that time, followed by a `touch -a`, and there the mtime must give way.
 Nor does a save without a list say when its time was set. For a new mount that leaves the 0.1 s before a first save, and to end that would take a list for each file that `cp -p` or `tar` makes.
