@@ -14,6 +14,8 @@ const (
 	recoveryLimit = 45 * time.Second
 	steadyFor     = time.Second
 	lookEvery     = 100 * time.Millisecond
+	// stuckAfter is how long a cell that has missed recoveryLimit is watched.
+	stuckAfter = 2 * recoveryLimit
 	// Rotation stops after rotatesFor, since one that is quicker than a rebuild
 	// rightly leaves the pool short at all times.
 	rotatesFor = 15 * time.Second
@@ -32,21 +34,34 @@ const (
 	maxWallLag = 500 * time.Millisecond
 )
 
-// awaitCalm runs on until the cell is healthy.
+// awaitCalm runs on until the cell is healthy. One that misses recoveryLimit has failed,
+// but runs on all the same, so that the violation can tell a slow cell from a stuck one.
 func (w *world) awaitCalm() {
 	w.note("", "the faults are over")
 	raisedAt := map[*site]time.Duration{}
-	for ailingAt := w.now; w.broken == nil && w.now-ailingAt < steadyFor; {
+	ailingAt := w.now
+	atLimit := ""
+	for w.broken == nil && w.now-ailingAt < steadyFor {
 		w.runUntil(w.now + lookEvery)
 		if w.now > w.storm.ends+rotatesFor {
 			w.cell.RotateEvery = 0
 		}
 		w.answerAlarms(raisedAt)
-		if ailment := w.ailment(); ailment != "" {
-			if ailingAt = w.now; w.now > w.storm.ends+recoveryLimit {
-				w.violate(Recovers, "%s\nThe last view: %v", ailment, w.oracle.view)
-			}
+		ailment := w.ailment()
+		if ailment == "" {
+			continue
 		}
+		ailingAt = w.now
+		if w.now > w.storm.ends+stuckAfter {
+			w.violate(Recovers, "%s after %v\nThe last view: %v", ailment, stuckAfter, w.oracle.view)
+		}
+		if w.now > w.storm.ends+recoveryLimit && atLimit == "" {
+			atLimit = ailment
+		}
+	}
+	if atLimit != "" && w.broken == nil {
+		w.violate(Recovers, "%s after %v, and the cell is whole only after %v", atLimit, recoveryLimit, ailingAt-w.storm.ends)
+		w.broken.OnlyLate = true
 	}
 }
 

@@ -2,12 +2,21 @@
 
 package sim
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
 func TestACellWithMuchTrashIsWholeAgainInTime(t *testing.T) {
-	for _, seed := range slowSeeds {
-		if _, err := Run(seed, nil); err != nil {
-			t.Error(err)
+	for name, slow := range slowSeeds {
+		for _, seed := range slow.seeds {
+			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
+				t.Parallel()
+				_, err := slow.run(seed, nil)
+				if err != nil {
+					t.Error(err)
+				}
+			})
 		}
 	}
 }

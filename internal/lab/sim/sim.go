@@ -50,6 +50,8 @@ type Violation struct {
 	At     time.Duration
 	Rule   Rule
 	Detail string
+	// OnlyLate says that the cell did return to full health, though not in time.
+	OnlyLate bool
 }
 
 func (v *Violation) Error() string {

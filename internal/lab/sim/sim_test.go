@@ -26,8 +26,16 @@ func TestMachineSeeds(t *testing.T) { sweep(t, RunMachines) }
 
 func TestEvasionSeeds(t *testing.T) { sweep(t, RunEvasions) }
 
-// slowSeeds of TestSeeds show the known issue RS1: the cell is not whole again within recoveryLimit.
-var slowSeeds = []uint64{67, 490}
+// slowSeeds show the known issue RS1, by the name of their sweep: rebuilds are so slow
+// that the cell is whole only after recoveryLimit. They are excused nothing else.
+var slowSeeds = map[string]struct {
+	run   Runner
+	seeds []uint64
+}{
+	"TestMoreMonitors": {RunMoreMonitors, []uint64{46, 382}},
+	"TestMachineSeeds": {RunMachines, []uint64{421}},
+	"TestEvasionSeeds": {RunEvasions, []uint64{320}},
+}
 
 func sweep(t *testing.T, run Runner) {
 	defer debug.SetGCPercent(debug.SetGCPercent(400))
@@ -40,7 +48,8 @@ func sweep(t *testing.T, run Runner) {
 	var total Result
 	Sweep(ctx, run, 1, count, func(result Result, err error) {
 		total.Add(result)
-		if v, is := errors.AsType[*Violation](err); is && t.Name() == "TestSeeds" && slices.Contains(slowSeeds, v.Seed) && v.Rule == Recovers {
+		v, is := errors.AsType[*Violation](err)
+		if is && v.OnlyLate && slices.Contains(slowSeeds[t.Name()].seeds, v.Seed) {
 			t.Logf("seed %d fails as expected, by the known issue RS1", v.Seed)
 		} else if err != nil {
 			t.Error(err)
