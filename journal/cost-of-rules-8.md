@@ -12,3 +12,13 @@ All twelve runs held 120,000 operations a second, with no refusal, unknown outco
 | Cores | 17.7, 16.9, 17.9 | 17.6, 18.4, 17.8 |
 
 The processor's share is unchanged, and `ingest` is within its own spread. But each run of `leases` had a worse tail than any of the release's. Those runs had different seeds, and each came straight after `ingest` on the same disk.
+
+So `leases` ran again by itself, four times each, with the seeds 9101 to 9104 for both commits. Again nothing was refused or wrong.
+
+| `leases` | 75836594 | 82856a05 |
+|---|---|---|
+| Worst window, ms | 33, 56, 26, 83 | 142, 307, 28, 58 |
+| p99 of writes, ms | 21.6, 25.1, 19.2, 40.7 | 59.4, 100.9, 22.7, 26.2 |
+| Cores | 17.6, 17.0, 17.2, 18.1 | 17.7, 16.8, 17.4, 18.1 |
+
+The host withheld processors in the release's first and last run. The newer commit's tail was worse in six pairs of seven, and its cause is not known.
