@@ -18,3 +18,7 @@ A scan begins from the gap that the last scan with the same start left, so it pa
 `TestLinkingByNumberPassesEachDeletionOnce` and `TestCountingAReachPassesDeletionsOnce` in `internal/variant/pagelog/rules` count the keys passed, and fail without the fix.
 
 The script that ran a whole cell depended on the machine. On 4 cores it ejected nobody in two runs of 0.6.0, nor in one of 0.6.0 with this fix, so it says nothing of the fix.
+
+## What is left
+
+With all four variants on rules 8, the script ran once on four cores of a busy machine. `pagelog` kept its seat, but `lsm` was overtaken, and the control passed. Its tests count only four reads for each such call, so the cause is not known. The row stays.
