@@ -22,3 +22,6 @@ So `leases` ran again by itself, four times each, with the seeds 9101 to 9104 fo
 | Cores | 17.6, 17.0, 17.2, 18.1 | 17.7, 16.8, 17.4, 18.1 |
 
 The host withheld processors in the release's first and last run. The newer commit's tail was worse in six pairs of seven, and its cause is not known.
+
+In all those pairs the newer commit ran second. With the order turned round and the same four seeds, 6551f8e7 had worst windows of 41, 23, 27 and 25 ms, and the release 32, 25, 23 and 44.
+So the order or the machine may explain the difference. That is not proved: a comparison of tails should run in both orders.
