@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/meta"
 )
 
@@ -153,11 +152,10 @@ func TestWhatChangesAfterABagsCheckIsNotDeposited(t *testing.T) {
 	spoil := sync.OnceValue(func() error {
 		return errors.Join(os.WriteFile(r.local("bag/bag-info.txt"), nil, 0), os.WriteFile(r.local("bag/manifest-sha1.txt"), nil, 0o644))
 	})
-	r.cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
-		if calls[0].Path != "" {
+	r.cell.BeforeEach(func(call *meta.Call) {
+		if call.Path != "" {
 			must(0, spoil())
 		}
-		return gatewaytest.Answered
 	})
 	must(0, r.putBag("bag", "/bags/1", "bag"))
 	r.failed(map[string]error{"bag/bag-info.txt": ErrMismatch, "bag/manifest-sha1.txt": ErrUnlisted})

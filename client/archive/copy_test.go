@@ -156,11 +156,10 @@ func TestAFileThatAQuotaRefusesLeavesNothing(t *testing.T) {
 func TestAFileThatChangesWhileItIsReadIsNotDeposited(t *testing.T) {
 	r := newRig(t)
 	r.shell("echo first > f")
-	r.cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
-		if calls[0].Op == meta.OpCreate {
+	r.cell.BeforeEach(func(call *meta.Call) {
+		if call.Op == meta.OpCreate {
 			must(0, os.WriteFile(r.local("f"), []byte("second and longer"), 0o644))
 		}
-		return gatewaytest.Answered
 	})
 	r.put("f", "/f")
 	r.failed(map[string]error{"f": ErrChanged})

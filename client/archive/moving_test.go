@@ -201,10 +201,10 @@ func TestAWalkOfTheRootGoesBackForTheNewestFile(t *testing.T) {
 	must(r.session.Create(t.Context(), "/deed", 0o644, client.Content{}))
 	var hide, comeBack sync.Once
 	do := func(request meta.Request) { r.cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: request}) }
-	r.cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+	r.cell.BeforeEach(func(call *meta.Call) {
 		switch {
-		case calls[0].Op != meta.OpList:
-		case calls[0].At != dir.Inode:
+		case call.Op != meta.OpList:
+		case call.At != dir.Inode:
 			hide.Do(func() {
 				do(meta.Request{Op: meta.OpRename, Path: "deed", ToPath: "z/inner/deed"})
 			})
@@ -215,7 +215,6 @@ func TestAWalkOfTheRootGoesBackForTheNewestFile(t *testing.T) {
 				do(meta.Request{Op: meta.OpRmdir, Path: "z"})
 			})
 		}
-		return gatewaytest.Answered
 	})
 	r.equal("find", r.find("/", Query{}, "name", "deed"), []string{"/deed"})
 	r.failed(nil)
@@ -240,11 +239,10 @@ func newRigWithPages(t *testing.T, before func(r *rig, isFirstPage bool)) *rig {
 		r.cell.Plant(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpCreate, Path: pageFiller(i)}})
 	}
 	must(r.session.Create(t.Context(), "/t/z", 0o644, client.Content{}))
-	r.cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
-		if calls[0].Op == meta.OpList && calls[0].At == dir.Inode {
-			before(r, calls[0].Name == "")
+	r.cell.BeforeEach(func(call *meta.Call) {
+		if call.Op == meta.OpList && call.At == dir.Inode {
+			before(r, call.Name == "")
 		}
-		return gatewaytest.Answered
 	})
 	return r
 }

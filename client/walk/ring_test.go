@@ -39,13 +39,12 @@ func (b *busyTree) walk(t *testing.T) error {
 	c, _ := dial(t, b.cell)
 	top := must(walk.Top(t.Context(), c, "/t"))
 	step := 0
-	b.cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+	b.cell.BeforeEach(func(call *meta.Call) {
 		step++
 		b.cell.Interpose(byAdmin(meta.OpCreate, fmt.Sprint("/t/new", step), ""))
 		if b.before != nil {
-			b.before(step, &calls[0])
+			b.before(step, call)
 		}
-		return gatewaytest.Answered
 	})
 	w := walk.Whole{Walker: walk.Walker{Bulk: c.Bulk()}, Begin: func(*walk.Entry) error { return nil }}
 	w.Prepare = func(_ context.Context, page *walk.Page) error {
@@ -166,11 +165,10 @@ func TestAFileThatIsMadeDuringAWalkMayBeMetTwice(t *testing.T) {
 	first, second := must(c.Stat(t.Context(), "/t/a")).Inode, must(c.Stat(t.Context(), "/t/a/b")).Inode
 	var hasSampled atomic.Bool
 	w := walk.Whole{Walker: walk.Walker{Bulk: c.Bulk()}, Begin: func(*walk.Entry) error { return nil }}
-	b.cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
-		if calls[0].Op == meta.OpMoves && calls[0].Cursor == 2 {
+	b.cell.BeforeEach(func(call *meta.Call) {
+		if call.Op == meta.OpMoves && call.Cursor == 2 {
 			hasSampled.Store(true)
 		}
-		return gatewaytest.Answered
 	})
 	w.Enter = func(_ context.Context, dir *walk.Entry) error {
 		switch dir.Attr.Inode {

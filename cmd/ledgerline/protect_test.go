@@ -26,11 +26,10 @@ func TestARecursiveLockCoversAFileThatMovesToWhereItHasBeen(t *testing.T) {
 			listInOrder(t)
 			ctx := t.Context()
 			last := must(c.Stat(ctx, "/case/z"))
-			cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
-				if calls[0].Op == meta.OpList && calls[0].At == last.Inode {
+			cell.BeforeEach(func(call *meta.Call) {
+				if call.Op == meta.OpList && call.At == last.Inode {
 					cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpRename, Path: "/case/z/box", ToPath: "/case/a/box"}})
 				}
-				return gatewaytest.Answered
 			})
 			if err := runLine(t, io.Discard, line); err != nil {
 				t.Fatal(err)
@@ -47,13 +46,12 @@ func TestARecursiveLockFailsIfAFileKeepsEscapingIt(t *testing.T) {
 	must(s.Mkdir(t.Context(), "/case", 0o755))
 	file := must(s.Create(t.Context(), "/case/0", 0o644, client.Content{}))
 	moves := 0
-	cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
-		if calls[0].IfInode == file.Inode {
+	cell.BeforeEach(func(call *meta.Call) {
+		if call.IfInode == file.Inode {
 			rename := meta.Request{Op: meta.OpRename, Path: fmt.Sprint("/case/", moves), ToPath: fmt.Sprint("/case/", moves+1)}
 			cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: rename})
 			moves++
 		}
-		return gatewaytest.Answered
 	})
 	if err := runLine(t, io.Discard, "hold -r c9 /case"); !errors.Is(err, errUnsettled) {
 		t.Errorf("got %v", err)
@@ -73,11 +71,10 @@ func TestARecursiveLockOfTheRootCoversAFileThatMovesToTheTopOfAnotherCell(t *tes
 	must(0, s.Rmdir(ctx, "/a"))
 	must(s.MakeVolume(ctx, "/z", 0o755, "cell-1"))
 	must(s.Create(ctx, "/z/evidence", 0o644, client.Content{}))
-	second.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
-		if calls[0].Op == meta.OpHold {
+	second.BeforeEach(func(call *meta.Call) {
+		if call.Op == meta.OpHold {
 			second.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpRename, Path: "/z/evidence", ToPath: "/a"}})
 		}
-		return gatewaytest.Answered
 	})
 	if err := runLine(t, io.Discard, "hold -r c9 /"); err != nil {
 		t.Fatal(err)
@@ -163,11 +160,10 @@ func TestALockOnADirectoryAloneNoticesAFreeFileThatMoves(t *testing.T) {
 	must(s.Mkdir(t.Context(), "/case", 0o755))
 	sub := must(s.Mkdir(t.Context(), "/case/sub", 0o755))
 	must(s.Create(t.Context(), "/case/sub/deed", 0o644, client.Content{}))
-	cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
-		if calls[0].Op == meta.OpList && calls[0].At == sub.Inode {
+	cell.BeforeEach(func(call *meta.Call) {
+		if call.Op == meta.OpList && call.At == sub.Inode {
 			cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpRename, Path: "/case/sub/deed", ToPath: "/case/deed"}})
 		}
-		return gatewaytest.Answered
 	})
 	err := runLine(t, io.Discard, "hold c9 /case")
 	if !errors.Is(err, meta.IsDirectory) {

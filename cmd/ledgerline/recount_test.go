@@ -148,11 +148,10 @@ func TestWhatChangesBehindACountIsCounted(t *testing.T) {
 					cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: request})
 				}
 			})
-			cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
-				if calls[0].Op == meta.OpList && calls[0].At == last.Inode {
+			cell.BeforeEach(func(call *meta.Call) {
+				if call.Op == meta.OpList && call.At == last.Inode {
 					change()
 				}
-				return gatewaytest.Answered
 			})
 			err := runLine(t, io.Discard, "quota set /v --bytes 1M")
 			usage := must(s.Do(ctx, &meta.Request{Op: meta.OpUsage, Path: "/v"})).Usage
@@ -171,11 +170,10 @@ func TestAVolumeThatKeepsChangingIsLeftFull(t *testing.T) {
 	ctx := t.Context()
 	must(s.MkdirAll(ctx, "/v/d", 0o755))
 	watcher := must(c.Watch(ctx, "/v", 0))
-	cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
-		if calls[0].Op == meta.OpChanges {
+	cell.BeforeEach(func(call *meta.Call) {
+		if call.Op == meta.OpChanges {
 			cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpCreate, Path: "/v/" + rand.Text()}})
 		}
-		return gatewaytest.Answered
 	})
 	err := runLine(t, io.Discard, "quota set /v --bytes 1M")
 	usage := must(s.Do(ctx, &meta.Request{Op: meta.OpUsage, Path: "/v"})).Usage

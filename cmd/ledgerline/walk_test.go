@@ -63,11 +63,10 @@ func TestADeepTreeCostsAWalkLittleMemory(t *testing.T) {
 	}
 	for _, line := range []string{"retain -r --mode none /deep", "rm -r /deep"} {
 		before, atBottom := liveBytes(), 0
-		cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
-			if calls[0].Op == meta.OpList && calls[0].At == bottom {
+		cell.BeforeEach(func(call *meta.Call) {
+			if call.Op == meta.OpList && call.At == bottom {
 				atBottom = liveBytes()
 			}
-			return gatewaytest.Answered
 		})
 		err := runLine(t, io.Discard, line)
 		cell.Decide(nil)

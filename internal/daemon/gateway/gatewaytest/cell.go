@@ -273,6 +273,17 @@ func (c *Cell) Decide(fate func(gateway int, calls []meta.Call) Fate) {
 	c.fate = fate
 }
 
+// BeforeEach is Decide for a test that answers everything, and acts ahead of certain calls. It is shown
+// each call of a bundle, since one that a client makes in the background may come first there.
+func (c *Cell) BeforeEach(do func(*meta.Call)) {
+	c.Decide(func(_ int, calls []meta.Call) Fate {
+		for i := range calls {
+			do(&calls[i])
+		}
+		return Answered
+	})
+}
+
 // DecideWithCaches is Decide, but goes on giving cache leases.
 func (c *Cell) DecideWithCaches(fate func(gateway int, calls []meta.Call) Fate) {
 	c.mu.Lock()
