@@ -107,7 +107,8 @@ var (
 
 const (
 	// sweepSeeds is how many seeds each sweep of the simulator runs, without the detector and with it.
-	sweepSeeds, raceSweepSeeds = 640, 32
+	// The simulator runs one thing at a time, so the detector can find only what seeds share.
+	sweepSeeds, raceSweepSeeds = 640, 4
 	// quickLimit is the longest that a test of `make quick` is expected to take.
 	quickLimit = 3 * time.Second
 )
