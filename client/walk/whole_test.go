@@ -307,8 +307,9 @@ func (r *trial) walk(ignoresPaths bool, writer func(*world) func(*meta.Call)) (f
 	top := must(walk.Top(r.Context(), r.client, r.top))
 	for i, cell := range r.cells {
 		step := writer(r.worlds[i])
-		cell.BeforeEach(func(call *meta.Call) {
-			step(call)
+		cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+			step(&calls[0])
+			return gatewaytest.Answered
 		})
 	}
 	var mu sync.Mutex
