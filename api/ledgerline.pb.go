@@ -20,11 +20,27 @@
 //   follow        Follow a symlink in the last component.
 //   session,      Make a write take effect once. IDs rise within a session, and two
 //   request_id    that are unanswered must differ modulo 1024.
+//   unanswered    The lowest request_id of the session that you may yet send or send
+//                 again, so at most this write's own. The cell forgets the replies
+//                 below it and never runs those IDs. Send it with every write: without
+//                 it each reply is kept for 60 s, and too many make writes OVERLOADED
+//                 (docs/using/PROGRAMS.md). Under rules 7 it has no effect.
 //   fence         A lease that the session must still hold.
 //   if_inode,     Make a write conditional.
 //   if_version
 //   override      An administrator overrides governance retention.
 //   as            An administrator acts for another user.
+//
+// These need rules 8, and under rules 7 the answer is INVALID. A gateway of release
+// 0.6.0 ignores them, so see first that Cell.Status shows rules 8.
+//
+//   no_symlinks   Fail with LOOP rather than follow a symlink, in any component.
+//   no_locator    Leave out locators, which hold the keys of blobs.
+//   with_history  Add the subject's History.
+//   abandon       The file is only a part so far, so its vault must not lock it.
+//   whole, resume End that, and take the ending back.
+//   if_closed     Fail with CONFLICT if the file that would be removed, replaced or
+//                 written is open for writing.
 //
 // The numbers of inodes, versions, leases and sessions have their cell's index above
 // bit 48. Only Pipeline carries them without it (docs/operating/CELLS.md).
@@ -1410,7 +1426,13 @@ type PathRequest struct {
 	Session uint64                 `protobuf:"varint,5,opt,name=session,proto3" json:"session,omitempty"`
 	As      *User                  `protobuf:"bytes,6,opt,name=as,proto3" json:"as,omitempty"`
 	// For Unwatch, the only write that takes this message.
-	RequestId     uint64 `protobuf:"varint,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId  uint64 `protobuf:"varint,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Unanswered uint64 `protobuf:"varint,230,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
+	NoSymlinks bool   `protobuf:"varint,231,opt,name=no_symlinks,json=noSymlinks,proto3" json:"no_symlinks,omitempty"`
+	// For Stat.
+	NoLocator bool `protobuf:"varint,236,opt,name=no_locator,json=noLocator,proto3" json:"no_locator,omitempty"`
+	// For Usage.
+	WithHistory   bool `protobuf:"varint,237,opt,name=with_history,json=withHistory,proto3" json:"with_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1494,6 +1516,34 @@ func (x *PathRequest) GetRequestId() uint64 {
 	return 0
 }
 
+func (x *PathRequest) GetUnanswered() uint64 {
+	if x != nil {
+		return x.Unanswered
+	}
+	return 0
+}
+
+func (x *PathRequest) GetNoSymlinks() bool {
+	if x != nil {
+		return x.NoSymlinks
+	}
+	return false
+}
+
+func (x *PathRequest) GetNoLocator() bool {
+	if x != nil {
+		return x.NoLocator
+	}
+	return false
+}
+
+func (x *PathRequest) GetWithHistory() bool {
+	if x != nil {
+		return x.WithHistory
+	}
+	return false
+}
+
 type ReadlinkReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Target        string                 `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
@@ -1552,6 +1602,8 @@ type ListRequest struct {
 	As      *User  `protobuf:"bytes,8,opt,name=as,proto3" json:"as,omitempty"`
 	// Give the small extended attributes of each entry that the caller may read.
 	WithXattrs    bool `protobuf:"varint,220,opt,name=with_xattrs,json=withXattrs,proto3" json:"with_xattrs,omitempty"`
+	NoSymlinks    bool `protobuf:"varint,231,opt,name=no_symlinks,json=noSymlinks,proto3" json:"no_symlinks,omitempty"`
+	NoLocator     bool `protobuf:"varint,236,opt,name=no_locator,json=noLocator,proto3" json:"no_locator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1645,6 +1697,20 @@ func (x *ListRequest) GetAs() *User {
 func (x *ListRequest) GetWithXattrs() bool {
 	if x != nil {
 		return x.WithXattrs
+	}
+	return false
+}
+
+func (x *ListRequest) GetNoSymlinks() bool {
+	if x != nil {
+		return x.NoSymlinks
+	}
+	return false
+}
+
+func (x *ListRequest) GetNoLocator() bool {
+	if x != nil {
+		return x.NoLocator
 	}
 	return false
 }
@@ -1824,6 +1890,7 @@ type GetXattrRequest struct {
 	Name          string                 `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`
 	Session       uint64                 `protobuf:"varint,6,opt,name=session,proto3" json:"session,omitempty"`
 	As            *User                  `protobuf:"bytes,7,opt,name=as,proto3" json:"as,omitempty"`
+	NoSymlinks    bool                   `protobuf:"varint,231,opt,name=no_symlinks,json=noSymlinks,proto3" json:"no_symlinks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1905,6 +1972,13 @@ func (x *GetXattrRequest) GetAs() *User {
 		return x.As
 	}
 	return nil
+}
+
+func (x *GetXattrRequest) GetNoSymlinks() bool {
+	if x != nil {
+		return x.NoSymlinks
+	}
+	return false
 }
 
 type ValueReply struct {
@@ -2011,6 +2085,9 @@ type CreateRequest struct {
 	IfInode       uint64 `protobuf:"varint,10,opt,name=if_inode,json=ifInode,proto3" json:"if_inode,omitempty"`
 	IfVersion     uint64 `protobuf:"varint,11,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
 	As            *User  `protobuf:"bytes,12,opt,name=as,proto3" json:"as,omitempty"`
+	Unanswered    uint64 `protobuf:"varint,230,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
+	NoSymlinks    bool   `protobuf:"varint,231,opt,name=no_symlinks,json=noSymlinks,proto3" json:"no_symlinks,omitempty"`
+	Abandon       bool   `protobuf:"varint,232,opt,name=abandon,proto3" json:"abandon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2129,6 +2206,27 @@ func (x *CreateRequest) GetAs() *User {
 	return nil
 }
 
+func (x *CreateRequest) GetUnanswered() uint64 {
+	if x != nil {
+		return x.Unanswered
+	}
+	return 0
+}
+
+func (x *CreateRequest) GetNoSymlinks() bool {
+	if x != nil {
+		return x.NoSymlinks
+	}
+	return false
+}
+
+func (x *CreateRequest) GetAbandon() bool {
+	if x != nil {
+		return x.Abandon
+	}
+	return false
+}
+
 type MkdirRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -2141,6 +2239,8 @@ type MkdirRequest struct {
 	IfInode       uint64  `protobuf:"varint,7,opt,name=if_inode,json=ifInode,proto3" json:"if_inode,omitempty"`
 	IfVersion     uint64  `protobuf:"varint,8,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
 	As            *User   `protobuf:"bytes,9,opt,name=as,proto3" json:"as,omitempty"`
+	Unanswered    uint64  `protobuf:"varint,230,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
+	NoSymlinks    bool    `protobuf:"varint,231,opt,name=no_symlinks,json=noSymlinks,proto3" json:"no_symlinks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2238,6 +2338,20 @@ func (x *MkdirRequest) GetAs() *User {
 	return nil
 }
 
+func (x *MkdirRequest) GetUnanswered() uint64 {
+	if x != nil {
+		return x.Unanswered
+	}
+	return 0
+}
+
+func (x *MkdirRequest) GetNoSymlinks() bool {
+	if x != nil {
+		return x.NoSymlinks
+	}
+	return false
+}
+
 type MknodRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -2252,6 +2366,8 @@ type MknodRequest struct {
 	IfInode       uint64  `protobuf:"varint,9,opt,name=if_inode,json=ifInode,proto3" json:"if_inode,omitempty"`
 	IfVersion     uint64  `protobuf:"varint,10,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
 	As            *User   `protobuf:"bytes,11,opt,name=as,proto3" json:"as,omitempty"`
+	Unanswered    uint64  `protobuf:"varint,230,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
+	NoSymlinks    bool    `protobuf:"varint,231,opt,name=no_symlinks,json=noSymlinks,proto3" json:"no_symlinks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2363,6 +2479,20 @@ func (x *MknodRequest) GetAs() *User {
 	return nil
 }
 
+func (x *MknodRequest) GetUnanswered() uint64 {
+	if x != nil {
+		return x.Unanswered
+	}
+	return 0
+}
+
+func (x *MknodRequest) GetNoSymlinks() bool {
+	if x != nil {
+		return x.NoSymlinks
+	}
+	return false
+}
+
 type SymlinkRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -2374,6 +2504,8 @@ type SymlinkRequest struct {
 	IfInode       uint64                 `protobuf:"varint,7,opt,name=if_inode,json=ifInode,proto3" json:"if_inode,omitempty"`
 	IfVersion     uint64                 `protobuf:"varint,8,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
 	As            *User                  `protobuf:"bytes,9,opt,name=as,proto3" json:"as,omitempty"`
+	Unanswered    uint64                 `protobuf:"varint,230,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
+	NoSymlinks    bool                   `protobuf:"varint,231,opt,name=no_symlinks,json=noSymlinks,proto3" json:"no_symlinks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2471,6 +2603,20 @@ func (x *SymlinkRequest) GetAs() *User {
 	return nil
 }
 
+func (x *SymlinkRequest) GetUnanswered() uint64 {
+	if x != nil {
+		return x.Unanswered
+	}
+	return 0
+}
+
+func (x *SymlinkRequest) GetNoSymlinks() bool {
+	if x != nil {
+		return x.NoSymlinks
+	}
+	return false
+}
+
 type LinkRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -2486,6 +2632,8 @@ type LinkRequest struct {
 	IfInode       uint64                 `protobuf:"varint,11,opt,name=if_inode,json=ifInode,proto3" json:"if_inode,omitempty"`
 	IfVersion     uint64                 `protobuf:"varint,12,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
 	As            *User                  `protobuf:"bytes,13,opt,name=as,proto3" json:"as,omitempty"`
+	Unanswered    uint64                 `protobuf:"varint,230,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
+	NoSymlinks    bool                   `protobuf:"varint,231,opt,name=no_symlinks,json=noSymlinks,proto3" json:"no_symlinks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2611,17 +2759,35 @@ func (x *LinkRequest) GetAs() *User {
 	return nil
 }
 
+func (x *LinkRequest) GetUnanswered() uint64 {
+	if x != nil {
+		return x.Unanswered
+	}
+	return 0
+}
+
+func (x *LinkRequest) GetNoSymlinks() bool {
+	if x != nil {
+		return x.NoSymlinks
+	}
+	return false
+}
+
 type RemoveRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	At            uint64                 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
-	Override      bool                   `protobuf:"varint,3,opt,name=override,proto3" json:"override,omitempty"`
-	Session       uint64                 `protobuf:"varint,4,opt,name=session,proto3" json:"session,omitempty"`
-	RequestId     uint64                 `protobuf:"varint,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Fence         uint64                 `protobuf:"varint,6,opt,name=fence,proto3" json:"fence,omitempty"`
-	IfInode       uint64                 `protobuf:"varint,7,opt,name=if_inode,json=ifInode,proto3" json:"if_inode,omitempty"`
-	IfVersion     uint64                 `protobuf:"varint,8,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
-	As            *User                  `protobuf:"bytes,9,opt,name=as,proto3" json:"as,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Path       string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	At         uint64                 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	Override   bool                   `protobuf:"varint,3,opt,name=override,proto3" json:"override,omitempty"`
+	Session    uint64                 `protobuf:"varint,4,opt,name=session,proto3" json:"session,omitempty"`
+	RequestId  uint64                 `protobuf:"varint,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Fence      uint64                 `protobuf:"varint,6,opt,name=fence,proto3" json:"fence,omitempty"`
+	IfInode    uint64                 `protobuf:"varint,7,opt,name=if_inode,json=ifInode,proto3" json:"if_inode,omitempty"`
+	IfVersion  uint64                 `protobuf:"varint,8,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
+	As         *User                  `protobuf:"bytes,9,opt,name=as,proto3" json:"as,omitempty"`
+	Unanswered uint64                 `protobuf:"varint,230,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
+	NoSymlinks bool                   `protobuf:"varint,231,opt,name=no_symlinks,json=noSymlinks,proto3" json:"no_symlinks,omitempty"`
+	// For Unlink.
+	IfClosed      bool `protobuf:"varint,235,opt,name=if_closed,json=ifClosed,proto3" json:"if_closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2719,21 +2885,54 @@ func (x *RemoveRequest) GetAs() *User {
 	return nil
 }
 
+func (x *RemoveRequest) GetUnanswered() uint64 {
+	if x != nil {
+		return x.Unanswered
+	}
+	return 0
+}
+
+func (x *RemoveRequest) GetNoSymlinks() bool {
+	if x != nil {
+		return x.NoSymlinks
+	}
+	return false
+}
+
+func (x *RemoveRequest) GetIfClosed() bool {
+	if x != nil {
+		return x.IfClosed
+	}
+	return false
+}
+
 type RenameRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	At            uint64                 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
-	ToPath        string                 `protobuf:"bytes,3,opt,name=to_path,json=toPath,proto3" json:"to_path,omitempty"`
-	ToAt          uint64                 `protobuf:"varint,4,opt,name=to_at,json=toAt,proto3" json:"to_at,omitempty"`
-	NoReplace     bool                   `protobuf:"varint,5,opt,name=no_replace,json=noReplace,proto3" json:"no_replace,omitempty"`
-	Exchange      bool                   `protobuf:"varint,6,opt,name=exchange,proto3" json:"exchange,omitempty"`
-	Override      bool                   `protobuf:"varint,7,opt,name=override,proto3" json:"override,omitempty"`
-	Session       uint64                 `protobuf:"varint,8,opt,name=session,proto3" json:"session,omitempty"`
-	RequestId     uint64                 `protobuf:"varint,9,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Fence         uint64                 `protobuf:"varint,10,opt,name=fence,proto3" json:"fence,omitempty"`
-	IfInode       uint64                 `protobuf:"varint,11,opt,name=if_inode,json=ifInode,proto3" json:"if_inode,omitempty"`
-	IfVersion     uint64                 `protobuf:"varint,12,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
-	As            *User                  `protobuf:"bytes,13,opt,name=as,proto3" json:"as,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Path       string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	At         uint64                 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	ToPath     string                 `protobuf:"bytes,3,opt,name=to_path,json=toPath,proto3" json:"to_path,omitempty"`
+	ToAt       uint64                 `protobuf:"varint,4,opt,name=to_at,json=toAt,proto3" json:"to_at,omitempty"`
+	NoReplace  bool                   `protobuf:"varint,5,opt,name=no_replace,json=noReplace,proto3" json:"no_replace,omitempty"`
+	Exchange   bool                   `protobuf:"varint,6,opt,name=exchange,proto3" json:"exchange,omitempty"`
+	Override   bool                   `protobuf:"varint,7,opt,name=override,proto3" json:"override,omitempty"`
+	Session    uint64                 `protobuf:"varint,8,opt,name=session,proto3" json:"session,omitempty"`
+	RequestId  uint64                 `protobuf:"varint,9,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Fence      uint64                 `protobuf:"varint,10,opt,name=fence,proto3" json:"fence,omitempty"`
+	IfInode    uint64                 `protobuf:"varint,11,opt,name=if_inode,json=ifInode,proto3" json:"if_inode,omitempty"`
+	IfVersion  uint64                 `protobuf:"varint,12,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
+	As         *User                  `protobuf:"bytes,13,opt,name=as,proto3" json:"as,omitempty"`
+	Unanswered uint64                 `protobuf:"varint,230,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
+	NoSymlinks bool                   `protobuf:"varint,231,opt,name=no_symlinks,json=noSymlinks,proto3" json:"no_symlinks,omitempty"`
+	// The deposit is finished. The answer is VERSION_MISMATCH unless the file has this size and digest.
+	Whole  bool   `protobuf:"varint,233,opt,name=whole,proto3" json:"whole,omitempty"`
+	Size   uint64 `protobuf:"varint,238,opt,name=size,proto3" json:"size,omitempty"`
+	Digest []byte `protobuf:"bytes,239,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Retain the file in the same write. It needs rules 8.
+	RetainMode RetainMode             `protobuf:"varint,240,opt,name=retain_mode,json=retainMode,proto3,enum=ledgerline.v1.RetainMode" json:"retain_mode,omitempty"`
+	Until      *timestamppb.Timestamp `protobuf:"bytes,241,opt,name=until,proto3" json:"until,omitempty"`
+	// An operator gives it a legal hold of this name in the same write. It needs rules 8.
+	Hold          string `protobuf:"bytes,242,opt,name=hold,proto3" json:"hold,omitempty"`
+	IfClosed      bool   `protobuf:"varint,235,opt,name=if_closed,json=ifClosed,proto3" json:"if_closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2859,6 +3058,69 @@ func (x *RenameRequest) GetAs() *User {
 	return nil
 }
 
+func (x *RenameRequest) GetUnanswered() uint64 {
+	if x != nil {
+		return x.Unanswered
+	}
+	return 0
+}
+
+func (x *RenameRequest) GetNoSymlinks() bool {
+	if x != nil {
+		return x.NoSymlinks
+	}
+	return false
+}
+
+func (x *RenameRequest) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
+func (x *RenameRequest) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *RenameRequest) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *RenameRequest) GetRetainMode() RetainMode {
+	if x != nil {
+		return x.RetainMode
+	}
+	return RetainMode_NO_RETENTION
+}
+
+func (x *RenameRequest) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
+func (x *RenameRequest) GetHold() string {
+	if x != nil {
+		return x.Hold
+	}
+	return ""
+}
+
+func (x *RenameRequest) GetIfClosed() bool {
+	if x != nil {
+		return x.IfClosed
+	}
+	return false
+}
+
 // SetAttrRequest changes the fields that are present.
 type SetAttrRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2871,19 +3133,27 @@ type SetAttrRequest struct {
 	Gid    *uint32                `protobuf:"varint,7,opt,name=gid,proto3,oneof" json:"gid,omitempty"`
 	Size   *uint64                `protobuf:"varint,8,opt,name=size,proto3,oneof" json:"size,omitempty"`
 	// A digest or a locator replaces the contents: size, digest and locator together.
-	Digest        []byte                 `protobuf:"bytes,9,opt,name=digest,proto3,oneof" json:"digest,omitempty"`
-	Locator       *string                `protobuf:"bytes,10,opt,name=locator,proto3,oneof" json:"locator,omitempty"`
-	Atime         *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=atime,proto3" json:"atime,omitempty"`
-	Mtime         *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=mtime,proto3" json:"mtime,omitempty"`
-	AtimeNow      bool                   `protobuf:"varint,13,opt,name=atime_now,json=atimeNow,proto3" json:"atime_now,omitempty"`
-	MtimeNow      bool                   `protobuf:"varint,14,opt,name=mtime_now,json=mtimeNow,proto3" json:"mtime_now,omitempty"`
-	Override      bool                   `protobuf:"varint,15,opt,name=override,proto3" json:"override,omitempty"`
-	Session       uint64                 `protobuf:"varint,16,opt,name=session,proto3" json:"session,omitempty"`
-	RequestId     uint64                 `protobuf:"varint,17,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Fence         uint64                 `protobuf:"varint,18,opt,name=fence,proto3" json:"fence,omitempty"`
-	IfInode       uint64                 `protobuf:"varint,19,opt,name=if_inode,json=ifInode,proto3" json:"if_inode,omitempty"`
-	IfVersion     uint64                 `protobuf:"varint,20,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
-	As            *User                  `protobuf:"bytes,21,opt,name=as,proto3" json:"as,omitempty"`
+	Digest     []byte                 `protobuf:"bytes,9,opt,name=digest,proto3,oneof" json:"digest,omitempty"`
+	Locator    *string                `protobuf:"bytes,10,opt,name=locator,proto3,oneof" json:"locator,omitempty"`
+	Atime      *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=atime,proto3" json:"atime,omitempty"`
+	Mtime      *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=mtime,proto3" json:"mtime,omitempty"`
+	AtimeNow   bool                   `protobuf:"varint,13,opt,name=atime_now,json=atimeNow,proto3" json:"atime_now,omitempty"`
+	MtimeNow   bool                   `protobuf:"varint,14,opt,name=mtime_now,json=mtimeNow,proto3" json:"mtime_now,omitempty"`
+	Override   bool                   `protobuf:"varint,15,opt,name=override,proto3" json:"override,omitempty"`
+	Session    uint64                 `protobuf:"varint,16,opt,name=session,proto3" json:"session,omitempty"`
+	RequestId  uint64                 `protobuf:"varint,17,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Fence      uint64                 `protobuf:"varint,18,opt,name=fence,proto3" json:"fence,omitempty"`
+	IfInode    uint64                 `protobuf:"varint,19,opt,name=if_inode,json=ifInode,proto3" json:"if_inode,omitempty"`
+	IfVersion  uint64                 `protobuf:"varint,20,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
+	As         *User                  `protobuf:"bytes,21,opt,name=as,proto3" json:"as,omitempty"`
+	Unanswered uint64                 `protobuf:"varint,230,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
+	NoSymlinks bool                   `protobuf:"varint,231,opt,name=no_symlinks,json=noSymlinks,proto3" json:"no_symlinks,omitempty"`
+	// With abandon, set the size or the contents, or else use a handle with write access.
+	Abandon bool `protobuf:"varint,232,opt,name=abandon,proto3" json:"abandon,omitempty"`
+	// Through a handle with write access: the deposit is finished, so its vault may lock it.
+	Whole bool `protobuf:"varint,233,opt,name=whole,proto3" json:"whole,omitempty"`
+	// With abandon, such a handle and nothing to set: take whole back, unless the file is locked by now.
+	Resume        bool `protobuf:"varint,234,opt,name=resume,proto3" json:"resume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3065,6 +3335,41 @@ func (x *SetAttrRequest) GetAs() *User {
 	return nil
 }
 
+func (x *SetAttrRequest) GetUnanswered() uint64 {
+	if x != nil {
+		return x.Unanswered
+	}
+	return 0
+}
+
+func (x *SetAttrRequest) GetNoSymlinks() bool {
+	if x != nil {
+		return x.NoSymlinks
+	}
+	return false
+}
+
+func (x *SetAttrRequest) GetAbandon() bool {
+	if x != nil {
+		return x.Abandon
+	}
+	return false
+}
+
+func (x *SetAttrRequest) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
+func (x *SetAttrRequest) GetResume() bool {
+	if x != nil {
+		return x.Resume
+	}
+	return false
+}
+
 type SetXattrRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -3082,6 +3387,8 @@ type SetXattrRequest struct {
 	IfInode       uint64                 `protobuf:"varint,13,opt,name=if_inode,json=ifInode,proto3" json:"if_inode,omitempty"`
 	IfVersion     uint64                 `protobuf:"varint,14,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
 	As            *User                  `protobuf:"bytes,15,opt,name=as,proto3" json:"as,omitempty"`
+	Unanswered    uint64                 `protobuf:"varint,230,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
+	NoSymlinks    bool                   `protobuf:"varint,231,opt,name=no_symlinks,json=noSymlinks,proto3" json:"no_symlinks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3221,6 +3528,20 @@ func (x *SetXattrRequest) GetAs() *User {
 	return nil
 }
 
+func (x *SetXattrRequest) GetUnanswered() uint64 {
+	if x != nil {
+		return x.Unanswered
+	}
+	return 0
+}
+
+func (x *SetXattrRequest) GetNoSymlinks() bool {
+	if x != nil {
+		return x.NoSymlinks
+	}
+	return false
+}
+
 // NameRequest names an extended attribute or a legal hold.
 type NameRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -3237,7 +3558,9 @@ type NameRequest struct {
 	IfVersion uint64                 `protobuf:"varint,11,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
 	As        *User                  `protobuf:"bytes,12,opt,name=as,proto3" json:"as,omitempty"`
 	// For Hold, as in RetainRequest.
-	Stepwise      bool `protobuf:"varint,13,opt,name=stepwise,proto3" json:"stepwise,omitempty"`
+	Stepwise      bool   `protobuf:"varint,13,opt,name=stepwise,proto3" json:"stepwise,omitempty"`
+	Unanswered    uint64 `protobuf:"varint,230,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
+	NoSymlinks    bool   `protobuf:"varint,231,opt,name=no_symlinks,json=noSymlinks,proto3" json:"no_symlinks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3363,6 +3686,20 @@ func (x *NameRequest) GetStepwise() bool {
 	return false
 }
 
+func (x *NameRequest) GetUnanswered() uint64 {
+	if x != nil {
+		return x.Unanswered
+	}
+	return 0
+}
+
+func (x *NameRequest) GetNoSymlinks() bool {
+	if x != nil {
+		return x.NoSymlinks
+	}
+	return false
+}
+
 type RetainRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Path       string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -3383,7 +3720,9 @@ type RetainRequest struct {
 	As        *User  `protobuf:"bytes,15,opt,name=as,proto3" json:"as,omitempty"`
 	// A file with links in very many directories is refused with TOO_MANY_LINKS. An administrator with uid 0 can then
 	// repeat the call with this. The lock then shows before all its paths are protected, so repeat it until it is answered.
-	Stepwise      bool `protobuf:"varint,16,opt,name=stepwise,proto3" json:"stepwise,omitempty"`
+	Stepwise      bool   `protobuf:"varint,16,opt,name=stepwise,proto3" json:"stepwise,omitempty"`
+	Unanswered    uint64 `protobuf:"varint,230,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
+	NoSymlinks    bool   `protobuf:"varint,231,opt,name=no_symlinks,json=noSymlinks,proto3" json:"no_symlinks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3530,6 +3869,20 @@ func (x *RetainRequest) GetStepwise() bool {
 	return false
 }
 
+func (x *RetainRequest) GetUnanswered() uint64 {
+	if x != nil {
+		return x.Unanswered
+	}
+	return 0
+}
+
+func (x *RetainRequest) GetNoSymlinks() bool {
+	if x != nil {
+		return x.NoSymlinks
+	}
+	return false
+}
+
 type ChangesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -3540,6 +3893,7 @@ type ChangesRequest struct {
 	Limit         uint32                 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
 	Session       uint64                 `protobuf:"varint,7,opt,name=session,proto3" json:"session,omitempty"`
 	As            *User                  `protobuf:"bytes,8,opt,name=as,proto3" json:"as,omitempty"`
+	NoSymlinks    bool                   `protobuf:"varint,231,opt,name=no_symlinks,json=noSymlinks,proto3" json:"no_symlinks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3630,6 +3984,13 @@ func (x *ChangesRequest) GetAs() *User {
 	return nil
 }
 
+func (x *ChangesRequest) GetNoSymlinks() bool {
+	if x != nil {
+		return x.NoSymlinks
+	}
+	return false
+}
+
 type ChangesReply struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Events []*Event               `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
@@ -3710,7 +4071,7 @@ type Event struct {
 	Name string `protobuf:"bytes,223,opt,name=name,proto3" json:"name,omitempty"`
 	// For SetAttr, the specification's bits of Set.
 	Set uint32 `protobuf:"varint,224,opt,name=set,proto3" json:"set,omitempty"`
-	// For Retain and MakeVault. A default and a vault have a period in place of until.
+	// For Retain, MakeVault and a Rename that retains. A default and a vault have a period in place of until.
 	RetainMode RetainMode             `protobuf:"varint,225,opt,name=retain_mode,json=retainMode,proto3,enum=ledgerline.v1.RetainMode" json:"retain_mode,omitempty"`
 	Until      *timestamppb.Timestamp `protobuf:"bytes,226,opt,name=until,proto3" json:"until,omitempty"`
 	AsDefault  bool                   `protobuf:"varint,227,opt,name=as_default,json=asDefault,proto3" json:"as_default,omitempty"`
@@ -3877,9 +4238,11 @@ type UsageReply struct {
 	Files   int64  `protobuf:"varint,2,opt,name=files,proto3" json:"files,omitempty"`
 	Bytes   int64  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// A limit of 0 is none.
-	FileLimit     uint64 `protobuf:"varint,4,opt,name=file_limit,json=fileLimit,proto3" json:"file_limit,omitempty"`
-	ByteLimit     uint64 `protobuf:"varint,5,opt,name=byte_limit,json=byteLimit,proto3" json:"byte_limit,omitempty"`
-	Vault         *Vault `protobuf:"bytes,6,opt,name=vault,proto3" json:"vault,omitempty"`
+	FileLimit uint64 `protobuf:"varint,4,opt,name=file_limit,json=fileLimit,proto3" json:"file_limit,omitempty"`
+	ByteLimit uint64 `protobuf:"varint,5,opt,name=byte_limit,json=byteLimit,proto3" json:"byte_limit,omitempty"`
+	Vault     *Vault `protobuf:"bytes,6,opt,name=vault,proto3" json:"vault,omitempty"`
+	// Only if with_history asked for it.
+	History       *History `protobuf:"bytes,7,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3956,6 +4319,245 @@ func (x *UsageReply) GetVault() *Vault {
 	return nil
 }
 
+func (x *UsageReply) GetHistory() *History {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+// History is what the cell remembers of an inode's past (spec/SPEC.md §10).
+type History struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// When a directory's mode last widened, or its owner, group or parent changed. Absent if not since switched.
+	Opened *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=opened,proto3" json:"opened,omitempty"`
+	// The deadline of the trash record of a file's last overwrite, or 0 if none was recorded.
+	Overwritten uint64 `protobuf:"varint,2,opt,name=overwritten,proto3" json:"overwritten,omitempty"`
+	// Since when the cell has followed rules 8.
+	Switched      *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=switched,proto3" json:"switched,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *History) Reset() {
+	*x = History{}
+	mi := &file_api_ledgerline_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *History) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*History) ProtoMessage() {}
+
+func (x *History) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ledgerline_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use History.ProtoReflect.Descriptor instead.
+func (*History) Descriptor() ([]byte, []int) {
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *History) GetOpened() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Opened
+	}
+	return nil
+}
+
+func (x *History) GetOverwritten() uint64 {
+	if x != nil {
+		return x.Overwritten
+	}
+	return 0
+}
+
+func (x *History) GetSwitched() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Switched
+	}
+	return nil
+}
+
+type ArrivalsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The count in a reply from before the walk. Add the number of arrivals that you have read since.
+	Cursor        uint64 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArrivalsRequest) Reset() {
+	*x = ArrivalsRequest{}
+	mi := &file_api_ledgerline_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArrivalsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArrivalsRequest) ProtoMessage() {}
+
+func (x *ArrivalsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ledgerline_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArrivalsRequest.ProtoReflect.Descriptor instead.
+func (*ArrivalsRequest) Descriptor() ([]byte, []int) {
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *ArrivalsRequest) GetCursor() uint64 {
+	if x != nil {
+		return x.Cursor
+	}
+	return 0
+}
+
+func (x *ArrivalsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type ArrivalsReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If it differs from an earlier reply's, the cell was recovered in between: walk again.
+	Leap uint64 `protobuf:"varint,1,opt,name=leap,proto3" json:"leap,omitempty"`
+	// The sequence of the latest arrival.
+	Count uint64 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	// Those after the cursor. If there are none though count is above it, they are forgotten: walk again.
+	Arrivals      []*Arrival `protobuf:"bytes,3,rep,name=arrivals,proto3" json:"arrivals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArrivalsReply) Reset() {
+	*x = ArrivalsReply{}
+	mi := &file_api_ledgerline_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArrivalsReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArrivalsReply) ProtoMessage() {}
+
+func (x *ArrivalsReply) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ledgerline_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArrivalsReply.ProtoReflect.Descriptor instead.
+func (*ArrivalsReply) Descriptor() ([]byte, []int) {
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *ArrivalsReply) GetLeap() uint64 {
+	if x != nil {
+		return x.Leap
+	}
+	return 0
+}
+
+func (x *ArrivalsReply) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *ArrivalsReply) GetArrivals() []*Arrival {
+	if x != nil {
+		return x.Arrivals
+	}
+	return nil
+}
+
+type Arrival struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Inode         uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`
+	Directory     uint64                 `protobuf:"varint,2,opt,name=directory,proto3" json:"directory,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Arrival) Reset() {
+	*x = Arrival{}
+	mi := &file_api_ledgerline_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Arrival) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Arrival) ProtoMessage() {}
+
+func (x *Arrival) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ledgerline_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Arrival.ProtoReflect.Descriptor instead.
+func (*Arrival) Descriptor() ([]byte, []int) {
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *Arrival) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+func (x *Arrival) GetDirectory() uint64 {
+	if x != nil {
+		return x.Directory
+	}
+	return 0
+}
+
 type Vault struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Inode         uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`
@@ -3968,7 +4570,7 @@ type Vault struct {
 
 func (x *Vault) Reset() {
 	*x = Vault{}
-	mi := &file_api_ledgerline_proto_msgTypes[40]
+	mi := &file_api_ledgerline_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3980,7 +4582,7 @@ func (x *Vault) String() string {
 func (*Vault) ProtoMessage() {}
 
 func (x *Vault) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[40]
+	mi := &file_api_ledgerline_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3993,7 +4595,7 @@ func (x *Vault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vault.ProtoReflect.Descriptor instead.
 func (*Vault) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{40}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Vault) GetInode() uint64 {
@@ -4039,13 +4641,15 @@ type MakeVaultRequest struct {
 	Fence         uint64                 `protobuf:"varint,10,opt,name=fence,proto3" json:"fence,omitempty"`
 	IfInode       uint64                 `protobuf:"varint,11,opt,name=if_inode,json=ifInode,proto3" json:"if_inode,omitempty"`
 	IfVersion     uint64                 `protobuf:"varint,12,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
+	Unanswered    uint64                 `protobuf:"varint,230,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
+	NoSymlinks    bool                   `protobuf:"varint,231,opt,name=no_symlinks,json=noSymlinks,proto3" json:"no_symlinks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MakeVaultRequest) Reset() {
 	*x = MakeVaultRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[41]
+	mi := &file_api_ledgerline_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4057,7 +4661,7 @@ func (x *MakeVaultRequest) String() string {
 func (*MakeVaultRequest) ProtoMessage() {}
 
 func (x *MakeVaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[41]
+	mi := &file_api_ledgerline_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4070,7 +4674,7 @@ func (x *MakeVaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MakeVaultRequest.ProtoReflect.Descriptor instead.
 func (*MakeVaultRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{41}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *MakeVaultRequest) GetPath() string {
@@ -4157,6 +4761,20 @@ func (x *MakeVaultRequest) GetIfVersion() uint64 {
 	return 0
 }
 
+func (x *MakeVaultRequest) GetUnanswered() uint64 {
+	if x != nil {
+		return x.Unanswered
+	}
+	return 0
+}
+
+func (x *MakeVaultRequest) GetNoSymlinks() bool {
+	if x != nil {
+		return x.NoSymlinks
+	}
+	return false
+}
+
 // FiguresRequest gives the limits, or the present figures, of the root or a directory in it.
 type FiguresRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4167,13 +4785,15 @@ type FiguresRequest struct {
 	Bytes         uint64                 `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Session       uint64                 `protobuf:"varint,6,opt,name=session,proto3" json:"session,omitempty"`
 	RequestId     uint64                 `protobuf:"varint,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Unanswered    uint64                 `protobuf:"varint,230,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
+	NoSymlinks    bool                   `protobuf:"varint,231,opt,name=no_symlinks,json=noSymlinks,proto3" json:"no_symlinks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FiguresRequest) Reset() {
 	*x = FiguresRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[42]
+	mi := &file_api_ledgerline_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4185,7 +4805,7 @@ func (x *FiguresRequest) String() string {
 func (*FiguresRequest) ProtoMessage() {}
 
 func (x *FiguresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[42]
+	mi := &file_api_ledgerline_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4198,7 +4818,7 @@ func (x *FiguresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FiguresRequest.ProtoReflect.Descriptor instead.
 func (*FiguresRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{42}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *FiguresRequest) GetPath() string {
@@ -4250,6 +4870,20 @@ func (x *FiguresRequest) GetRequestId() uint64 {
 	return 0
 }
 
+func (x *FiguresRequest) GetUnanswered() uint64 {
+	if x != nil {
+		return x.Unanswered
+	}
+	return 0
+}
+
+func (x *FiguresRequest) GetNoSymlinks() bool {
+	if x != nil {
+		return x.NoSymlinks
+	}
+	return false
+}
+
 type SetSharesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The name in a client's certificate.
@@ -4261,7 +4895,7 @@ type SetSharesRequest struct {
 
 func (x *SetSharesRequest) Reset() {
 	*x = SetSharesRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[43]
+	mi := &file_api_ledgerline_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4273,7 +4907,7 @@ func (x *SetSharesRequest) String() string {
 func (*SetSharesRequest) ProtoMessage() {}
 
 func (x *SetSharesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[43]
+	mi := &file_api_ledgerline_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4286,7 +4920,7 @@ func (x *SetSharesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSharesRequest.ProtoReflect.Descriptor instead.
 func (*SetSharesRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{43}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SetSharesRequest) GetName() string {
@@ -4312,7 +4946,7 @@ type SetLongestTermRequest struct {
 
 func (x *SetLongestTermRequest) Reset() {
 	*x = SetLongestTermRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[44]
+	mi := &file_api_ledgerline_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4324,7 +4958,7 @@ func (x *SetLongestTermRequest) String() string {
 func (*SetLongestTermRequest) ProtoMessage() {}
 
 func (x *SetLongestTermRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[44]
+	mi := &file_api_ledgerline_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4337,7 +4971,7 @@ func (x *SetLongestTermRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLongestTermRequest.ProtoReflect.Descriptor instead.
 func (*SetLongestTermRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{44}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SetLongestTermRequest) GetPeriodS() uint64 {
@@ -4359,7 +4993,7 @@ type EndSessionsRequest struct {
 
 func (x *EndSessionsRequest) Reset() {
 	*x = EndSessionsRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[45]
+	mi := &file_api_ledgerline_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4371,7 +5005,7 @@ func (x *EndSessionsRequest) String() string {
 func (*EndSessionsRequest) ProtoMessage() {}
 
 func (x *EndSessionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[45]
+	mi := &file_api_ledgerline_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4384,7 +5018,7 @@ func (x *EndSessionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndSessionsRequest.ProtoReflect.Descriptor instead.
 func (*EndSessionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{45}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *EndSessionsRequest) GetName() string {
@@ -4410,7 +5044,7 @@ type EndSessionsReply struct {
 
 func (x *EndSessionsReply) Reset() {
 	*x = EndSessionsReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[46]
+	mi := &file_api_ledgerline_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4422,7 +5056,7 @@ func (x *EndSessionsReply) String() string {
 func (*EndSessionsReply) ProtoMessage() {}
 
 func (x *EndSessionsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[46]
+	mi := &file_api_ledgerline_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4435,7 +5069,7 @@ func (x *EndSessionsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndSessionsReply.ProtoReflect.Descriptor instead.
 func (*EndSessionsReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{46}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *EndSessionsReply) GetMore() bool {
@@ -4454,7 +5088,7 @@ type OpenSessionRequest struct {
 
 func (x *OpenSessionRequest) Reset() {
 	*x = OpenSessionRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[47]
+	mi := &file_api_ledgerline_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4466,7 +5100,7 @@ func (x *OpenSessionRequest) String() string {
 func (*OpenSessionRequest) ProtoMessage() {}
 
 func (x *OpenSessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[47]
+	mi := &file_api_ledgerline_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4479,7 +5113,7 @@ func (x *OpenSessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSessionRequest.ProtoReflect.Descriptor instead.
 func (*OpenSessionRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{47}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *OpenSessionRequest) GetTtlMs() uint32 {
@@ -4498,7 +5132,7 @@ type OpenSessionReply struct {
 
 func (x *OpenSessionReply) Reset() {
 	*x = OpenSessionReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[48]
+	mi := &file_api_ledgerline_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4510,7 +5144,7 @@ func (x *OpenSessionReply) String() string {
 func (*OpenSessionReply) ProtoMessage() {}
 
 func (x *OpenSessionReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[48]
+	mi := &file_api_ledgerline_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4523,7 +5157,7 @@ func (x *OpenSessionReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSessionReply.ProtoReflect.Descriptor instead.
 func (*OpenSessionReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{48}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *OpenSessionReply) GetSession() uint64 {
@@ -4542,7 +5176,7 @@ type SessionRequest struct {
 
 func (x *SessionRequest) Reset() {
 	*x = SessionRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[49]
+	mi := &file_api_ledgerline_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4554,7 +5188,7 @@ func (x *SessionRequest) String() string {
 func (*SessionRequest) ProtoMessage() {}
 
 func (x *SessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[49]
+	mi := &file_api_ledgerline_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4567,7 +5201,7 @@ func (x *SessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRequest.ProtoReflect.Descriptor instead.
 func (*SessionRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{49}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *SessionRequest) GetSession() uint64 {
@@ -4586,22 +5220,26 @@ type OpenRequest struct {
 	Read   bool                   `protobuf:"varint,5,opt,name=read,proto3" json:"read,omitempty"`
 	Write  bool                   `protobuf:"varint,6,opt,name=write,proto3" json:"write,omitempty"`
 	// The owner opens what it has just made, whatever its mode.
-	Created       bool      `protobuf:"varint,7,opt,name=created,proto3" json:"created,omitempty"`
-	LeaseMode     LeaseMode `protobuf:"varint,8,opt,name=lease_mode,json=leaseMode,proto3,enum=ledgerline.v1.LeaseMode" json:"lease_mode,omitempty"`
-	TtlMs         uint32    `protobuf:"varint,9,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
-	Override      bool      `protobuf:"varint,10,opt,name=override,proto3" json:"override,omitempty"`
-	Session       uint64    `protobuf:"varint,11,opt,name=session,proto3" json:"session,omitempty"`
-	RequestId     uint64    `protobuf:"varint,12,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	IfInode       uint64    `protobuf:"varint,13,opt,name=if_inode,json=ifInode,proto3" json:"if_inode,omitempty"`
-	IfVersion     uint64    `protobuf:"varint,14,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
-	As            *User     `protobuf:"bytes,15,opt,name=as,proto3" json:"as,omitempty"`
+	Created    bool      `protobuf:"varint,7,opt,name=created,proto3" json:"created,omitempty"`
+	LeaseMode  LeaseMode `protobuf:"varint,8,opt,name=lease_mode,json=leaseMode,proto3,enum=ledgerline.v1.LeaseMode" json:"lease_mode,omitempty"`
+	TtlMs      uint32    `protobuf:"varint,9,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	Override   bool      `protobuf:"varint,10,opt,name=override,proto3" json:"override,omitempty"`
+	Session    uint64    `protobuf:"varint,11,opt,name=session,proto3" json:"session,omitempty"`
+	RequestId  uint64    `protobuf:"varint,12,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	IfInode    uint64    `protobuf:"varint,13,opt,name=if_inode,json=ifInode,proto3" json:"if_inode,omitempty"`
+	IfVersion  uint64    `protobuf:"varint,14,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
+	As         *User     `protobuf:"bytes,15,opt,name=as,proto3" json:"as,omitempty"`
+	Unanswered uint64    `protobuf:"varint,230,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
+	NoSymlinks bool      `protobuf:"varint,231,opt,name=no_symlinks,json=noSymlinks,proto3" json:"no_symlinks,omitempty"`
+	// For opening a file in a vault to write.
+	IfClosed      bool `protobuf:"varint,235,opt,name=if_closed,json=ifClosed,proto3" json:"if_closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OpenRequest) Reset() {
 	*x = OpenRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[50]
+	mi := &file_api_ledgerline_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4613,7 +5251,7 @@ func (x *OpenRequest) String() string {
 func (*OpenRequest) ProtoMessage() {}
 
 func (x *OpenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[50]
+	mi := &file_api_ledgerline_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4626,7 +5264,7 @@ func (x *OpenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRequest.ProtoReflect.Descriptor instead.
 func (*OpenRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{50}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *OpenRequest) GetPath() string {
@@ -4734,6 +5372,27 @@ func (x *OpenRequest) GetAs() *User {
 	return nil
 }
 
+func (x *OpenRequest) GetUnanswered() uint64 {
+	if x != nil {
+		return x.Unanswered
+	}
+	return 0
+}
+
+func (x *OpenRequest) GetNoSymlinks() bool {
+	if x != nil {
+		return x.NoSymlinks
+	}
+	return false
+}
+
+func (x *OpenRequest) GetIfClosed() bool {
+	if x != nil {
+		return x.IfClosed
+	}
+	return false
+}
+
 type OpenReply struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Attr   *Attr                  `protobuf:"bytes,1,opt,name=attr,proto3" json:"attr,omitempty"`
@@ -4747,7 +5406,7 @@ type OpenReply struct {
 
 func (x *OpenReply) Reset() {
 	*x = OpenReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[51]
+	mi := &file_api_ledgerline_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4759,7 +5418,7 @@ func (x *OpenReply) String() string {
 func (*OpenReply) ProtoMessage() {}
 
 func (x *OpenReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[51]
+	mi := &file_api_ledgerline_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4772,7 +5431,7 @@ func (x *OpenReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenReply.ProtoReflect.Descriptor instead.
 func (*OpenReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{51}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *OpenReply) GetAttr() *Attr {
@@ -4819,13 +5478,16 @@ type CreateOpenRequest struct {
 	IfInode       uint64    `protobuf:"varint,11,opt,name=if_inode,json=ifInode,proto3" json:"if_inode,omitempty"`
 	IfVersion     uint64    `protobuf:"varint,12,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
 	As            *User     `protobuf:"bytes,13,opt,name=as,proto3" json:"as,omitempty"`
+	Unanswered    uint64    `protobuf:"varint,230,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
+	NoSymlinks    bool      `protobuf:"varint,231,opt,name=no_symlinks,json=noSymlinks,proto3" json:"no_symlinks,omitempty"`
+	Abandon       bool      `protobuf:"varint,232,opt,name=abandon,proto3" json:"abandon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateOpenRequest) Reset() {
 	*x = CreateOpenRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[52]
+	mi := &file_api_ledgerline_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4837,7 +5499,7 @@ func (x *CreateOpenRequest) String() string {
 func (*CreateOpenRequest) ProtoMessage() {}
 
 func (x *CreateOpenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[52]
+	mi := &file_api_ledgerline_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4850,7 +5512,7 @@ func (x *CreateOpenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateOpenRequest.ProtoReflect.Descriptor instead.
 func (*CreateOpenRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{52}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *CreateOpenRequest) GetPath() string {
@@ -4944,6 +5606,27 @@ func (x *CreateOpenRequest) GetAs() *User {
 	return nil
 }
 
+func (x *CreateOpenRequest) GetUnanswered() uint64 {
+	if x != nil {
+		return x.Unanswered
+	}
+	return 0
+}
+
+func (x *CreateOpenRequest) GetNoSymlinks() bool {
+	if x != nil {
+		return x.NoSymlinks
+	}
+	return false
+}
+
+func (x *CreateOpenRequest) GetAbandon() bool {
+	if x != nil {
+		return x.Abandon
+	}
+	return false
+}
+
 type CloseRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Handle uint64                 `protobuf:"varint,1,opt,name=handle,proto3" json:"handle,omitempty"`
@@ -4951,13 +5634,14 @@ type CloseRequest struct {
 	Lease         uint64 `protobuf:"varint,2,opt,name=lease,proto3" json:"lease,omitempty"`
 	Session       uint64 `protobuf:"varint,3,opt,name=session,proto3" json:"session,omitempty"`
 	RequestId     uint64 `protobuf:"varint,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Unanswered    uint64 `protobuf:"varint,230,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CloseRequest) Reset() {
 	*x = CloseRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[53]
+	mi := &file_api_ledgerline_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4969,7 +5653,7 @@ func (x *CloseRequest) String() string {
 func (*CloseRequest) ProtoMessage() {}
 
 func (x *CloseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[53]
+	mi := &file_api_ledgerline_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4982,7 +5666,7 @@ func (x *CloseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseRequest.ProtoReflect.Descriptor instead.
 func (*CloseRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{53}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *CloseRequest) GetHandle() uint64 {
@@ -5013,17 +5697,25 @@ func (x *CloseRequest) GetRequestId() uint64 {
 	return 0
 }
 
+func (x *CloseRequest) GetUnanswered() uint64 {
+	if x != nil {
+		return x.Unanswered
+	}
+	return 0
+}
+
 type NonceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
 	RequestId     uint64                 `protobuf:"varint,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Unanswered    uint64                 `protobuf:"varint,230,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NonceRequest) Reset() {
 	*x = NonceRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[54]
+	mi := &file_api_ledgerline_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5035,7 +5727,7 @@ func (x *NonceRequest) String() string {
 func (*NonceRequest) ProtoMessage() {}
 
 func (x *NonceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[54]
+	mi := &file_api_ledgerline_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5048,7 +5740,7 @@ func (x *NonceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NonceRequest.ProtoReflect.Descriptor instead.
 func (*NonceRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{54}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *NonceRequest) GetSession() uint64 {
@@ -5061,6 +5753,13 @@ func (x *NonceRequest) GetSession() uint64 {
 func (x *NonceRequest) GetRequestId() uint64 {
 	if x != nil {
 		return x.RequestId
+	}
+	return 0
+}
+
+func (x *NonceRequest) GetUnanswered() uint64 {
+	if x != nil {
+		return x.Unanswered
 	}
 	return 0
 }
@@ -5083,13 +5782,15 @@ type AcquireRequest struct {
 	// An fcntl lock covers this many bytes from its start, or with length 0 all of them.
 	LockStart     uint64 `protobuf:"varint,111,opt,name=lock_start,json=lockStart,proto3" json:"lock_start,omitempty"`
 	LockLength    uint64 `protobuf:"varint,112,opt,name=lock_length,json=lockLength,proto3" json:"lock_length,omitempty"`
+	Unanswered    uint64 `protobuf:"varint,230,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
+	NoSymlinks    bool   `protobuf:"varint,231,opt,name=no_symlinks,json=noSymlinks,proto3" json:"no_symlinks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AcquireRequest) Reset() {
 	*x = AcquireRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[55]
+	mi := &file_api_ledgerline_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5101,7 +5802,7 @@ func (x *AcquireRequest) String() string {
 func (*AcquireRequest) ProtoMessage() {}
 
 func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[55]
+	mi := &file_api_ledgerline_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5114,7 +5815,7 @@ func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireRequest.ProtoReflect.Descriptor instead.
 func (*AcquireRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{55}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *AcquireRequest) GetPath() string {
@@ -5215,19 +5916,34 @@ func (x *AcquireRequest) GetLockLength() uint64 {
 	return 0
 }
 
+func (x *AcquireRequest) GetUnanswered() uint64 {
+	if x != nil {
+		return x.Unanswered
+	}
+	return 0
+}
+
+func (x *AcquireRequest) GetNoSymlinks() bool {
+	if x != nil {
+		return x.NoSymlinks
+	}
+	return false
+}
+
 type RenewRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lease         uint64                 `protobuf:"varint,1,opt,name=lease,proto3" json:"lease,omitempty"`
 	TtlMs         uint32                 `protobuf:"varint,2,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	Session       uint64                 `protobuf:"varint,3,opt,name=session,proto3" json:"session,omitempty"`
 	RequestId     uint64                 `protobuf:"varint,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Unanswered    uint64                 `protobuf:"varint,230,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[56]
+	mi := &file_api_ledgerline_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5239,7 +5955,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[56]
+	mi := &file_api_ledgerline_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5252,7 +5968,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{56}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *RenewRequest) GetLease() uint64 {
@@ -5283,18 +5999,26 @@ func (x *RenewRequest) GetRequestId() uint64 {
 	return 0
 }
 
+func (x *RenewRequest) GetUnanswered() uint64 {
+	if x != nil {
+		return x.Unanswered
+	}
+	return 0
+}
+
 type ReleaseRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lease         uint64                 `protobuf:"varint,1,opt,name=lease,proto3" json:"lease,omitempty"`
 	Session       uint64                 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
 	RequestId     uint64                 `protobuf:"varint,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Unanswered    uint64                 `protobuf:"varint,230,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[57]
+	mi := &file_api_ledgerline_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5306,7 +6030,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[57]
+	mi := &file_api_ledgerline_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5319,7 +6043,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{57}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ReleaseRequest) GetLease() uint64 {
@@ -5343,6 +6067,13 @@ func (x *ReleaseRequest) GetRequestId() uint64 {
 	return 0
 }
 
+func (x *ReleaseRequest) GetUnanswered() uint64 {
+	if x != nil {
+		return x.Unanswered
+	}
+	return 0
+}
+
 type GetLeaseRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Lease uint64                 `protobuf:"varint,1,opt,name=lease,proto3" json:"lease,omitempty"`
@@ -5360,7 +6091,7 @@ type GetLeaseRequest struct {
 
 func (x *GetLeaseRequest) Reset() {
 	*x = GetLeaseRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[58]
+	mi := &file_api_ledgerline_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5372,7 +6103,7 @@ func (x *GetLeaseRequest) String() string {
 func (*GetLeaseRequest) ProtoMessage() {}
 
 func (x *GetLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[58]
+	mi := &file_api_ledgerline_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5385,7 +6116,7 @@ func (x *GetLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeaseRequest.ProtoReflect.Descriptor instead.
 func (*GetLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{58}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *GetLeaseRequest) GetLease() uint64 {
@@ -5450,7 +6181,7 @@ type GetLeaseReply struct {
 
 func (x *GetLeaseReply) Reset() {
 	*x = GetLeaseReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[59]
+	mi := &file_api_ledgerline_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5462,7 +6193,7 @@ func (x *GetLeaseReply) String() string {
 func (*GetLeaseReply) ProtoMessage() {}
 
 func (x *GetLeaseReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[59]
+	mi := &file_api_ledgerline_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5475,7 +6206,7 @@ func (x *GetLeaseReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeaseReply.ProtoReflect.Descriptor instead.
 func (*GetLeaseReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{59}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *GetLeaseReply) GetLease() *Lease {
@@ -5595,7 +6326,7 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12,\n" +
 	"\x04mode\x18\x03 \x01(\x0e2\x18.ledgerline.v1.LeaseModeR\x04mode\x12\x1f\n" +
 	"\vdeadline_ms\x18\x04 \x01(\x04R\n" +
-	"deadlineMs\"\xbf\x01\n" +
+	"deadlineMs\"\xc6\x02\n" +
 	"\vPathRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
@@ -5604,9 +6335,17 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\asession\x18\x05 \x01(\x04R\asession\x12#\n" +
 	"\x02as\x18\x06 \x01(\v2\x13.ledgerline.v1.UserR\x02as\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\a \x01(\x04R\trequestId\"'\n" +
+	"request_id\x18\a \x01(\x04R\trequestId\x12\x1f\n" +
+	"\n" +
+	"unanswered\x18\xe6\x01 \x01(\x04R\n" +
+	"unanswered\x12 \n" +
+	"\vno_symlinks\x18\xe7\x01 \x01(\bR\n" +
+	"noSymlinks\x12\x1e\n" +
+	"\n" +
+	"no_locator\x18\xec\x01 \x01(\bR\tnoLocator\x12\"\n" +
+	"\fwith_history\x18\xed\x01 \x01(\bR\vwithHistory\"'\n" +
 	"\rReadlinkReply\x12\x16\n" +
-	"\x06target\x18\x01 \x01(\tR\x06target\"\xec\x01\n" +
+	"\x06target\x18\x01 \x01(\tR\x06target\"\xae\x02\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
@@ -5617,7 +6356,11 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\asession\x18\a \x01(\x04R\asession\x12#\n" +
 	"\x02as\x18\b \x01(\v2\x13.ledgerline.v1.UserR\x02as\x12 \n" +
 	"\vwith_xattrs\x18\xdc\x01 \x01(\bR\n" +
-	"withXattrs\"X\n" +
+	"withXattrs\x12 \n" +
+	"\vno_symlinks\x18\xe7\x01 \x01(\bR\n" +
+	"noSymlinks\x12\x1e\n" +
+	"\n" +
+	"no_locator\x18\xec\x01 \x01(\bR\tnoLocator\"X\n" +
 	"\tListReply\x12.\n" +
 	"\aentries\x18\x01 \x03(\v2\x14.ledgerline.v1.EntryR\aentries\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"s\n" +
@@ -5627,7 +6370,7 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\x06xattrs\x18\xdc\x01 \x03(\v2\x14.ledgerline.v1.XattrR\x06xattrs\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xb8\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xda\x01\n" +
 	"\x0fGetXattrRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
@@ -5635,12 +6378,14 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\x06follow\x18\x04 \x01(\bR\x06follow\x12\x12\n" +
 	"\x04name\x18\x05 \x01(\tR\x04name\x12\x18\n" +
 	"\asession\x18\x06 \x01(\x04R\asession\x12#\n" +
-	"\x02as\x18\a \x01(\v2\x13.ledgerline.v1.UserR\x02as\"\"\n" +
+	"\x02as\x18\a \x01(\v2\x13.ledgerline.v1.UserR\x02as\x12 \n" +
+	"\vno_symlinks\x18\xe7\x01 \x01(\bR\n" +
+	"noSymlinks\"\"\n" +
 	"\n" +
 	"ValueReply\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\"&\n" +
 	"\x0eListXattrReply\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"\xc9\x02\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\xa7\x03\n" +
 	"\rCreateRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x17\n" +
@@ -5656,8 +6401,14 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	" \x01(\x04R\aifInode\x12\x1d\n" +
 	"\n" +
 	"if_version\x18\v \x01(\x04R\tifVersion\x12#\n" +
-	"\x02as\x18\f \x01(\v2\x13.ledgerline.v1.UserR\x02asB\a\n" +
-	"\x05_mode\"\x82\x02\n" +
+	"\x02as\x18\f \x01(\v2\x13.ledgerline.v1.UserR\x02as\x12\x1f\n" +
+	"\n" +
+	"unanswered\x18\xe6\x01 \x01(\x04R\n" +
+	"unanswered\x12 \n" +
+	"\vno_symlinks\x18\xe7\x01 \x01(\bR\n" +
+	"noSymlinks\x12\x19\n" +
+	"\aabandon\x18\xe8\x01 \x01(\bR\aabandonB\a\n" +
+	"\x05_mode\"\xc5\x02\n" +
 	"\fMkdirRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x17\n" +
@@ -5669,8 +6420,13 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\bif_inode\x18\a \x01(\x04R\aifInode\x12\x1d\n" +
 	"\n" +
 	"if_version\x18\b \x01(\x04R\tifVersion\x12#\n" +
-	"\x02as\x18\t \x01(\v2\x13.ledgerline.v1.UserR\x02asB\a\n" +
-	"\x05_mode\"\xc3\x02\n" +
+	"\x02as\x18\t \x01(\v2\x13.ledgerline.v1.UserR\x02as\x12\x1f\n" +
+	"\n" +
+	"unanswered\x18\xe6\x01 \x01(\x04R\n" +
+	"unanswered\x12 \n" +
+	"\vno_symlinks\x18\xe7\x01 \x01(\bR\n" +
+	"noSymlinksB\a\n" +
+	"\x05_mode\"\x86\x03\n" +
 	"\fMknodRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12'\n" +
@@ -5685,8 +6441,13 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\n" +
 	"if_version\x18\n" +
 	" \x01(\x04R\tifVersion\x12#\n" +
-	"\x02as\x18\v \x01(\v2\x13.ledgerline.v1.UserR\x02asB\a\n" +
-	"\x05_mode\"\xfa\x01\n" +
+	"\x02as\x18\v \x01(\v2\x13.ledgerline.v1.UserR\x02as\x12\x1f\n" +
+	"\n" +
+	"unanswered\x18\xe6\x01 \x01(\x04R\n" +
+	"unanswered\x12 \n" +
+	"\vno_symlinks\x18\xe7\x01 \x01(\bR\n" +
+	"noSymlinksB\a\n" +
+	"\x05_mode\"\xbd\x02\n" +
 	"\x0eSymlinkRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
@@ -5698,7 +6459,12 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\bif_inode\x18\a \x01(\x04R\aifInode\x12\x1d\n" +
 	"\n" +
 	"if_version\x18\b \x01(\x04R\tifVersion\x12#\n" +
-	"\x02as\x18\t \x01(\v2\x13.ledgerline.v1.UserR\x02as\"\xd9\x02\n" +
+	"\x02as\x18\t \x01(\v2\x13.ledgerline.v1.UserR\x02as\x12\x1f\n" +
+	"\n" +
+	"unanswered\x18\xe6\x01 \x01(\x04R\n" +
+	"unanswered\x12 \n" +
+	"\vno_symlinks\x18\xe7\x01 \x01(\bR\n" +
+	"noSymlinks\"\x9c\x03\n" +
 	"\vLinkRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
@@ -5715,7 +6481,12 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\bif_inode\x18\v \x01(\x04R\aifInode\x12\x1d\n" +
 	"\n" +
 	"if_version\x18\f \x01(\x04R\tifVersion\x12#\n" +
-	"\x02as\x18\r \x01(\v2\x13.ledgerline.v1.UserR\x02as\"\xfd\x01\n" +
+	"\x02as\x18\r \x01(\v2\x13.ledgerline.v1.UserR\x02as\x12\x1f\n" +
+	"\n" +
+	"unanswered\x18\xe6\x01 \x01(\x04R\n" +
+	"unanswered\x12 \n" +
+	"\vno_symlinks\x18\xe7\x01 \x01(\bR\n" +
+	"noSymlinks\"\xde\x02\n" +
 	"\rRemoveRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x1a\n" +
@@ -5727,7 +6498,13 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\bif_inode\x18\a \x01(\x04R\aifInode\x12\x1d\n" +
 	"\n" +
 	"if_version\x18\b \x01(\x04R\tifVersion\x12#\n" +
-	"\x02as\x18\t \x01(\v2\x13.ledgerline.v1.UserR\x02as\"\xe6\x02\n" +
+	"\x02as\x18\t \x01(\v2\x13.ledgerline.v1.UserR\x02as\x12\x1f\n" +
+	"\n" +
+	"unanswered\x18\xe6\x01 \x01(\x04R\n" +
+	"unanswered\x12 \n" +
+	"\vno_symlinks\x18\xe7\x01 \x01(\bR\n" +
+	"noSymlinks\x12\x1c\n" +
+	"\tif_closed\x18\xeb\x01 \x01(\bR\bifClosed\"\x91\x05\n" +
 	"\rRenameRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x17\n" +
@@ -5745,7 +6522,20 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\bif_inode\x18\v \x01(\x04R\aifInode\x12\x1d\n" +
 	"\n" +
 	"if_version\x18\f \x01(\x04R\tifVersion\x12#\n" +
-	"\x02as\x18\r \x01(\v2\x13.ledgerline.v1.UserR\x02as\"\xa1\x05\n" +
+	"\x02as\x18\r \x01(\v2\x13.ledgerline.v1.UserR\x02as\x12\x1f\n" +
+	"\n" +
+	"unanswered\x18\xe6\x01 \x01(\x04R\n" +
+	"unanswered\x12 \n" +
+	"\vno_symlinks\x18\xe7\x01 \x01(\bR\n" +
+	"noSymlinks\x12\x15\n" +
+	"\x05whole\x18\xe9\x01 \x01(\bR\x05whole\x12\x13\n" +
+	"\x04size\x18\xee\x01 \x01(\x04R\x04size\x12\x17\n" +
+	"\x06digest\x18\xef\x01 \x01(\fR\x06digest\x12;\n" +
+	"\vretain_mode\x18\xf0\x01 \x01(\x0e2\x19.ledgerline.v1.RetainModeR\n" +
+	"retainMode\x121\n" +
+	"\x05until\x18\xf1\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12\x13\n" +
+	"\x04hold\x18\xf2\x01 \x01(\tR\x04hold\x12\x1c\n" +
+	"\tif_closed\x18\xeb\x01 \x01(\bR\bifClosed\"\xaf\x06\n" +
 	"\x0eSetAttrRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
@@ -5770,14 +6560,22 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\bif_inode\x18\x13 \x01(\x04R\aifInode\x12\x1d\n" +
 	"\n" +
 	"if_version\x18\x14 \x01(\x04R\tifVersion\x12#\n" +
-	"\x02as\x18\x15 \x01(\v2\x13.ledgerline.v1.UserR\x02asB\a\n" +
+	"\x02as\x18\x15 \x01(\v2\x13.ledgerline.v1.UserR\x02as\x12\x1f\n" +
+	"\n" +
+	"unanswered\x18\xe6\x01 \x01(\x04R\n" +
+	"unanswered\x12 \n" +
+	"\vno_symlinks\x18\xe7\x01 \x01(\bR\n" +
+	"noSymlinks\x12\x19\n" +
+	"\aabandon\x18\xe8\x01 \x01(\bR\aabandon\x12\x15\n" +
+	"\x05whole\x18\xe9\x01 \x01(\bR\x05whole\x12\x17\n" +
+	"\x06resume\x18\xea\x01 \x01(\bR\x06resumeB\a\n" +
 	"\x05_modeB\x06\n" +
 	"\x04_uidB\x06\n" +
 	"\x04_gidB\a\n" +
 	"\x05_sizeB\t\n" +
 	"\a_digestB\n" +
 	"\n" +
-	"\b_locator\"\x97\x03\n" +
+	"\b_locator\"\xda\x03\n" +
 	"\x0fSetXattrRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
@@ -5798,7 +6596,12 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\bif_inode\x18\r \x01(\x04R\aifInode\x12\x1d\n" +
 	"\n" +
 	"if_version\x18\x0e \x01(\x04R\tifVersion\x12#\n" +
-	"\x02as\x18\x0f \x01(\v2\x13.ledgerline.v1.UserR\x02as\"\xdb\x02\n" +
+	"\x02as\x18\x0f \x01(\v2\x13.ledgerline.v1.UserR\x02as\x12\x1f\n" +
+	"\n" +
+	"unanswered\x18\xe6\x01 \x01(\x04R\n" +
+	"unanswered\x12 \n" +
+	"\vno_symlinks\x18\xe7\x01 \x01(\bR\n" +
+	"noSymlinks\"\x9e\x03\n" +
 	"\vNameRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
@@ -5815,7 +6618,12 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\n" +
 	"if_version\x18\v \x01(\x04R\tifVersion\x12#\n" +
 	"\x02as\x18\f \x01(\v2\x13.ledgerline.v1.UserR\x02as\x12\x1a\n" +
-	"\bstepwise\x18\r \x01(\bR\bstepwise\"\xf1\x03\n" +
+	"\bstepwise\x18\r \x01(\bR\bstepwise\x12\x1f\n" +
+	"\n" +
+	"unanswered\x18\xe6\x01 \x01(\x04R\n" +
+	"unanswered\x12 \n" +
+	"\vno_symlinks\x18\xe7\x01 \x01(\bR\n" +
+	"noSymlinks\"\xb4\x04\n" +
 	"\rRetainRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
@@ -5837,7 +6645,12 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\n" +
 	"if_version\x18\x0e \x01(\x04R\tifVersion\x12#\n" +
 	"\x02as\x18\x0f \x01(\v2\x13.ledgerline.v1.UserR\x02as\x12\x1a\n" +
-	"\bstepwise\x18\x10 \x01(\bR\bstepwise\"\xd1\x01\n" +
+	"\bstepwise\x18\x10 \x01(\bR\bstepwise\x12\x1f\n" +
+	"\n" +
+	"unanswered\x18\xe6\x01 \x01(\x04R\n" +
+	"unanswered\x12 \n" +
+	"\vno_symlinks\x18\xe7\x01 \x01(\bR\n" +
+	"noSymlinks\"\xf3\x01\n" +
 	"\x0eChangesRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
@@ -5846,7 +6659,9 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\x06cursor\x18\x05 \x01(\x04R\x06cursor\x12\x14\n" +
 	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x18\n" +
 	"\asession\x18\a \x01(\x04R\asession\x12#\n" +
-	"\x02as\x18\b \x01(\v2\x13.ledgerline.v1.UserR\x02as\"h\n" +
+	"\x02as\x18\b \x01(\v2\x13.ledgerline.v1.UserR\x02as\x12 \n" +
+	"\vno_symlinks\x18\xe7\x01 \x01(\bR\n" +
+	"noSymlinks\"h\n" +
 	"\fChangesReply\x12,\n" +
 	"\x06events\x18\x01 \x03(\v2\x14.ledgerline.v1.EventR\x06events\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x12\n" +
@@ -5878,7 +6693,7 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\n" +
 	"MOVED_FROM\x10\x03\x12\f\n" +
 	"\bMOVED_TO\x10\x04\x12\v\n" +
-	"\aCHANGED\x10\x05\"\xbc\x01\n" +
+	"\aCHANGED\x10\x05\"\xee\x01\n" +
 	"\n" +
 	"UsageReply\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x14\n" +
@@ -5888,13 +6703,28 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"file_limit\x18\x04 \x01(\x04R\tfileLimit\x12\x1d\n" +
 	"\n" +
 	"byte_limit\x18\x05 \x01(\x04R\tbyteLimit\x12*\n" +
-	"\x05vault\x18\x06 \x01(\v2\x14.ledgerline.v1.VaultR\x05vault\"\x91\x01\n" +
+	"\x05vault\x18\x06 \x01(\v2\x14.ledgerline.v1.VaultR\x05vault\x120\n" +
+	"\ahistory\x18\a \x01(\v2\x16.ledgerline.v1.HistoryR\ahistory\"\x97\x01\n" +
+	"\aHistory\x122\n" +
+	"\x06opened\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x06opened\x12 \n" +
+	"\voverwritten\x18\x02 \x01(\x04R\voverwritten\x126\n" +
+	"\bswitched\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\bswitched\"?\n" +
+	"\x0fArrivalsRequest\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"m\n" +
+	"\rArrivalsReply\x12\x12\n" +
+	"\x04leap\x18\x01 \x01(\x04R\x04leap\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\x122\n" +
+	"\barrivals\x18\x03 \x03(\v2\x16.ledgerline.v1.ArrivalR\barrivals\"=\n" +
+	"\aArrival\x12\x14\n" +
+	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x1c\n" +
+	"\tdirectory\x18\x02 \x01(\x04R\tdirectory\"\x91\x01\n" +
 	"\x05Vault\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12:\n" +
 	"\vretain_mode\x18\x02 \x01(\x0e2\x19.ledgerline.v1.RetainModeR\n" +
 	"retainMode\x12\x19\n" +
 	"\bperiod_s\x18\x03 \x01(\x04R\aperiodS\x12\x1b\n" +
-	"\tsettle_ms\x18\x04 \x01(\x04R\bsettleMs\"\xe3\x02\n" +
+	"\tsettle_ms\x18\x04 \x01(\x04R\bsettleMs\"\xa6\x03\n" +
 	"\x10MakeVaultRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
@@ -5911,7 +6741,12 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	" \x01(\x04R\x05fence\x12\x19\n" +
 	"\bif_inode\x18\v \x01(\x04R\aifInode\x12\x1d\n" +
 	"\n" +
-	"if_version\x18\f \x01(\x04R\tifVersion\"\xb1\x01\n" +
+	"if_version\x18\f \x01(\x04R\tifVersion\x12\x1f\n" +
+	"\n" +
+	"unanswered\x18\xe6\x01 \x01(\x04R\n" +
+	"unanswered\x12 \n" +
+	"\vno_symlinks\x18\xe7\x01 \x01(\bR\n" +
+	"noSymlinks\"\xf4\x01\n" +
 	"\x0eFiguresRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
@@ -5920,7 +6755,12 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\x12\x18\n" +
 	"\asession\x18\x06 \x01(\x04R\asession\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\a \x01(\x04R\trequestId\">\n" +
+	"request_id\x18\a \x01(\x04R\trequestId\x12\x1f\n" +
+	"\n" +
+	"unanswered\x18\xe6\x01 \x01(\x04R\n" +
+	"unanswered\x12 \n" +
+	"\vno_symlinks\x18\xe7\x01 \x01(\bR\n" +
+	"noSymlinks\">\n" +
 	"\x10SetSharesRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06shares\x18\x02 \x01(\rR\x06shares\"2\n" +
@@ -5936,7 +6776,7 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\x10OpenSessionReply\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\"*\n" +
 	"\x0eSessionRequest\x12\x18\n" +
-	"\asession\x18\x01 \x01(\x04R\asession\"\xa9\x03\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\"\x8a\x04\n" +
 	"\vOpenRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
@@ -5956,12 +6796,18 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\bif_inode\x18\r \x01(\x04R\aifInode\x12\x1d\n" +
 	"\n" +
 	"if_version\x18\x0e \x01(\x04R\tifVersion\x12#\n" +
-	"\x02as\x18\x0f \x01(\v2\x13.ledgerline.v1.UserR\x02as\"\xa5\x01\n" +
+	"\x02as\x18\x0f \x01(\v2\x13.ledgerline.v1.UserR\x02as\x12\x1f\n" +
+	"\n" +
+	"unanswered\x18\xe6\x01 \x01(\x04R\n" +
+	"unanswered\x12 \n" +
+	"\vno_symlinks\x18\xe7\x01 \x01(\bR\n" +
+	"noSymlinks\x12\x1c\n" +
+	"\tif_closed\x18\xeb\x01 \x01(\bR\bifClosed\"\xa5\x01\n" +
 	"\tOpenReply\x12'\n" +
 	"\x04attr\x18\x01 \x01(\v2\x13.ledgerline.v1.AttrR\x04attr\x12\x16\n" +
 	"\x06handle\x18\x02 \x01(\x04R\x06handle\x12*\n" +
 	"\x05lease\x18\x03 \x01(\v2\x14.ledgerline.v1.LeaseR\x05lease\x12+\n" +
-	"\x05vault\x18\xdc\x01 \x01(\v2\x14.ledgerline.v1.VaultR\x05vault\"\x81\x03\n" +
+	"\x05vault\x18\xdc\x01 \x01(\v2\x14.ledgerline.v1.VaultR\x05vault\"\xdf\x03\n" +
 	"\x11CreateOpenRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x17\n" +
@@ -5979,18 +6825,30 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\bif_inode\x18\v \x01(\x04R\aifInode\x12\x1d\n" +
 	"\n" +
 	"if_version\x18\f \x01(\x04R\tifVersion\x12#\n" +
-	"\x02as\x18\r \x01(\v2\x13.ledgerline.v1.UserR\x02asB\a\n" +
-	"\x05_mode\"u\n" +
+	"\x02as\x18\r \x01(\v2\x13.ledgerline.v1.UserR\x02as\x12\x1f\n" +
+	"\n" +
+	"unanswered\x18\xe6\x01 \x01(\x04R\n" +
+	"unanswered\x12 \n" +
+	"\vno_symlinks\x18\xe7\x01 \x01(\bR\n" +
+	"noSymlinks\x12\x19\n" +
+	"\aabandon\x18\xe8\x01 \x01(\bR\aabandonB\a\n" +
+	"\x05_mode\"\x96\x01\n" +
 	"\fCloseRequest\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\x04R\x06handle\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x04R\x05lease\x12\x18\n" +
 	"\asession\x18\x03 \x01(\x04R\asession\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x04 \x01(\x04R\trequestId\"G\n" +
+	"request_id\x18\x04 \x01(\x04R\trequestId\x12\x1f\n" +
+	"\n" +
+	"unanswered\x18\xe6\x01 \x01(\x04R\n" +
+	"unanswered\"h\n" +
 	"\fNonceRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\x04R\trequestId\"\xc5\x03\n" +
+	"request_id\x18\x02 \x01(\x04R\trequestId\x12\x1f\n" +
+	"\n" +
+	"unanswered\x18\xe6\x01 \x01(\x04R\n" +
+	"unanswered\"\x88\x04\n" +
 	"\x0eAcquireRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
@@ -6012,18 +6870,29 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\n" +
 	"lock_start\x18o \x01(\x04R\tlockStart\x12\x1f\n" +
 	"\vlock_length\x18p \x01(\x04R\n" +
-	"lockLength\"t\n" +
+	"lockLength\x12\x1f\n" +
+	"\n" +
+	"unanswered\x18\xe6\x01 \x01(\x04R\n" +
+	"unanswered\x12 \n" +
+	"\vno_symlinks\x18\xe7\x01 \x01(\bR\n" +
+	"noSymlinks\"\x95\x01\n" +
 	"\fRenewRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x15\n" +
 	"\x06ttl_ms\x18\x02 \x01(\rR\x05ttlMs\x12\x18\n" +
 	"\asession\x18\x03 \x01(\x04R\asession\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x04 \x01(\x04R\trequestId\"_\n" +
+	"request_id\x18\x04 \x01(\x04R\trequestId\x12\x1f\n" +
+	"\n" +
+	"unanswered\x18\xe6\x01 \x01(\x04R\n" +
+	"unanswered\"\x80\x01\n" +
 	"\x0eReleaseRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\x04R\trequestId\"\x8b\x02\n" +
+	"request_id\x18\x03 \x01(\x04R\trequestId\x12\x1f\n" +
+	"\n" +
+	"unanswered\x18\xe6\x01 \x01(\x04R\n" +
+	"unanswered\"\x8b\x02\n" +
 	"\x0fGetLeaseRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x127\n" +
 	"\n" +
@@ -6068,7 +6937,7 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\n" +
 	"GOVERNANCE\x10\x01\x12\x0e\n" +
 	"\n" +
-	"COMPLIANCE\x10\x022\xdd\x15\n" +
+	"COMPLIANCE\x10\x022\xa7\x16\n" +
 	"\bMetadata\x127\n" +
 	"\x04Stat\x12\x1a.ledgerline.v1.PathRequest\x1a\x13.ledgerline.v1.Attr\x12D\n" +
 	"\bReadlink\x12\x1a.ledgerline.v1.PathRequest\x1a\x1c.ledgerline.v1.ReadlinkReply\x12<\n" +
@@ -6098,7 +6967,8 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\vEndSessions\x12!.ledgerline.v1.EndSessionsRequest\x1a\x1f.ledgerline.v1.EndSessionsReply\x12E\n" +
 	"\x05Watch\x12\x1d.ledgerline.v1.ChangesRequest\x1a\x1b.ledgerline.v1.ChangesReply0\x01\x12E\n" +
 	"\aChanges\x12\x1d.ledgerline.v1.ChangesRequest\x1a\x1b.ledgerline.v1.ChangesReply\x12=\n" +
-	"\aUnwatch\x12\x1a.ledgerline.v1.PathRequest\x1a\x16.google.protobuf.Empty\x12Q\n" +
+	"\aUnwatch\x12\x1a.ledgerline.v1.PathRequest\x1a\x16.google.protobuf.Empty\x12H\n" +
+	"\bArrivals\x12\x1e.ledgerline.v1.ArrivalsRequest\x1a\x1c.ledgerline.v1.ArrivalsReply\x12Q\n" +
 	"\vOpenSession\x12!.ledgerline.v1.OpenSessionRequest\x1a\x1f.ledgerline.v1.OpenSessionReply\x12B\n" +
 	"\tKeepAlive\x12\x1d.ledgerline.v1.SessionRequest\x1a\x16.google.protobuf.Empty\x12E\n" +
 	"\fCloseSession\x12\x1d.ledgerline.v1.SessionRequest\x1a\x16.google.protobuf.Empty\x12<\n" +
@@ -6146,7 +7016,7 @@ func file_api_ledgerline_proto_rawDescGZIP() []byte {
 }
 
 var file_api_ledgerline_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_ledgerline_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_api_ledgerline_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
 var file_api_ledgerline_proto_goTypes = []any{
 	(Type)(0),                     // 0: ledgerline.v1.Type
 	(LeaseMode)(0),                // 1: ledgerline.v1.LeaseMode
@@ -6193,42 +7063,46 @@ var file_api_ledgerline_proto_goTypes = []any{
 	(*ChangesReply)(nil),          // 42: ledgerline.v1.ChangesReply
 	(*Event)(nil),                 // 43: ledgerline.v1.Event
 	(*UsageReply)(nil),            // 44: ledgerline.v1.UsageReply
-	(*Vault)(nil),                 // 45: ledgerline.v1.Vault
-	(*MakeVaultRequest)(nil),      // 46: ledgerline.v1.MakeVaultRequest
-	(*FiguresRequest)(nil),        // 47: ledgerline.v1.FiguresRequest
-	(*SetSharesRequest)(nil),      // 48: ledgerline.v1.SetSharesRequest
-	(*SetLongestTermRequest)(nil), // 49: ledgerline.v1.SetLongestTermRequest
-	(*EndSessionsRequest)(nil),    // 50: ledgerline.v1.EndSessionsRequest
-	(*EndSessionsReply)(nil),      // 51: ledgerline.v1.EndSessionsReply
-	(*OpenSessionRequest)(nil),    // 52: ledgerline.v1.OpenSessionRequest
-	(*OpenSessionReply)(nil),      // 53: ledgerline.v1.OpenSessionReply
-	(*SessionRequest)(nil),        // 54: ledgerline.v1.SessionRequest
-	(*OpenRequest)(nil),           // 55: ledgerline.v1.OpenRequest
-	(*OpenReply)(nil),             // 56: ledgerline.v1.OpenReply
-	(*CreateOpenRequest)(nil),     // 57: ledgerline.v1.CreateOpenRequest
-	(*CloseRequest)(nil),          // 58: ledgerline.v1.CloseRequest
-	(*NonceRequest)(nil),          // 59: ledgerline.v1.NonceRequest
-	(*AcquireRequest)(nil),        // 60: ledgerline.v1.AcquireRequest
-	(*RenewRequest)(nil),          // 61: ledgerline.v1.RenewRequest
-	(*ReleaseRequest)(nil),        // 62: ledgerline.v1.ReleaseRequest
-	(*GetLeaseRequest)(nil),       // 63: ledgerline.v1.GetLeaseRequest
-	(*GetLeaseReply)(nil),         // 64: ledgerline.v1.GetLeaseReply
-	(*timestamppb.Timestamp)(nil), // 65: google.protobuf.Timestamp
-	(*emptypb.Empty)(nil),         // 66: google.protobuf.Empty
-	(*LineageRequest)(nil),        // 67: ledgerline.v1.LineageRequest
-	(*CellStatus)(nil),            // 68: ledgerline.v1.CellStatus
-	(*LineageReply)(nil),          // 69: ledgerline.v1.LineageReply
+	(*History)(nil),               // 45: ledgerline.v1.History
+	(*ArrivalsRequest)(nil),       // 46: ledgerline.v1.ArrivalsRequest
+	(*ArrivalsReply)(nil),         // 47: ledgerline.v1.ArrivalsReply
+	(*Arrival)(nil),               // 48: ledgerline.v1.Arrival
+	(*Vault)(nil),                 // 49: ledgerline.v1.Vault
+	(*MakeVaultRequest)(nil),      // 50: ledgerline.v1.MakeVaultRequest
+	(*FiguresRequest)(nil),        // 51: ledgerline.v1.FiguresRequest
+	(*SetSharesRequest)(nil),      // 52: ledgerline.v1.SetSharesRequest
+	(*SetLongestTermRequest)(nil), // 53: ledgerline.v1.SetLongestTermRequest
+	(*EndSessionsRequest)(nil),    // 54: ledgerline.v1.EndSessionsRequest
+	(*EndSessionsReply)(nil),      // 55: ledgerline.v1.EndSessionsReply
+	(*OpenSessionRequest)(nil),    // 56: ledgerline.v1.OpenSessionRequest
+	(*OpenSessionReply)(nil),      // 57: ledgerline.v1.OpenSessionReply
+	(*SessionRequest)(nil),        // 58: ledgerline.v1.SessionRequest
+	(*OpenRequest)(nil),           // 59: ledgerline.v1.OpenRequest
+	(*OpenReply)(nil),             // 60: ledgerline.v1.OpenReply
+	(*CreateOpenRequest)(nil),     // 61: ledgerline.v1.CreateOpenRequest
+	(*CloseRequest)(nil),          // 62: ledgerline.v1.CloseRequest
+	(*NonceRequest)(nil),          // 63: ledgerline.v1.NonceRequest
+	(*AcquireRequest)(nil),        // 64: ledgerline.v1.AcquireRequest
+	(*RenewRequest)(nil),          // 65: ledgerline.v1.RenewRequest
+	(*ReleaseRequest)(nil),        // 66: ledgerline.v1.ReleaseRequest
+	(*GetLeaseRequest)(nil),       // 67: ledgerline.v1.GetLeaseRequest
+	(*GetLeaseReply)(nil),         // 68: ledgerline.v1.GetLeaseReply
+	(*timestamppb.Timestamp)(nil), // 69: google.protobuf.Timestamp
+	(*emptypb.Empty)(nil),         // 70: google.protobuf.Empty
+	(*LineageRequest)(nil),        // 71: ledgerline.v1.LineageRequest
+	(*CellStatus)(nil),            // 72: ledgerline.v1.CellStatus
+	(*LineageReply)(nil),          // 73: ledgerline.v1.LineageReply
 }
 var file_api_ledgerline_proto_depIdxs = []int32{
 	9,   // 0: ledgerline.v1.AdmitRequest.revocations:type_name -> ledgerline.v1.RevokeRequest
 	13,  // 1: ledgerline.v1.CopyRangeReply.as_of:type_name -> ledgerline.v1.Moment
 	13,  // 2: ledgerline.v1.CopyChangesReply.as_of:type_name -> ledgerline.v1.Moment
 	0,   // 3: ledgerline.v1.Attr.type:type_name -> ledgerline.v1.Type
-	65,  // 4: ledgerline.v1.Attr.atime:type_name -> google.protobuf.Timestamp
-	65,  // 5: ledgerline.v1.Attr.mtime:type_name -> google.protobuf.Timestamp
-	65,  // 6: ledgerline.v1.Attr.ctime:type_name -> google.protobuf.Timestamp
+	69,  // 4: ledgerline.v1.Attr.atime:type_name -> google.protobuf.Timestamp
+	69,  // 5: ledgerline.v1.Attr.mtime:type_name -> google.protobuf.Timestamp
+	69,  // 6: ledgerline.v1.Attr.ctime:type_name -> google.protobuf.Timestamp
 	3,   // 7: ledgerline.v1.Attr.retain_mode:type_name -> ledgerline.v1.RetainMode
-	65,  // 8: ledgerline.v1.Attr.retain_until:type_name -> google.protobuf.Timestamp
+	69,  // 8: ledgerline.v1.Attr.retain_until:type_name -> google.protobuf.Timestamp
 	3,   // 9: ledgerline.v1.Attr.default_mode:type_name -> ledgerline.v1.RetainMode
 	1,   // 10: ledgerline.v1.Lease.mode:type_name -> ledgerline.v1.LeaseMode
 	18,  // 11: ledgerline.v1.PathRequest.as:type_name -> ledgerline.v1.User
@@ -6245,161 +7119,169 @@ var file_api_ledgerline_proto_depIdxs = []int32{
 	18,  // 22: ledgerline.v1.LinkRequest.as:type_name -> ledgerline.v1.User
 	18,  // 23: ledgerline.v1.RemoveRequest.as:type_name -> ledgerline.v1.User
 	18,  // 24: ledgerline.v1.RenameRequest.as:type_name -> ledgerline.v1.User
-	65,  // 25: ledgerline.v1.SetAttrRequest.atime:type_name -> google.protobuf.Timestamp
-	65,  // 26: ledgerline.v1.SetAttrRequest.mtime:type_name -> google.protobuf.Timestamp
-	18,  // 27: ledgerline.v1.SetAttrRequest.as:type_name -> ledgerline.v1.User
-	18,  // 28: ledgerline.v1.SetXattrRequest.as:type_name -> ledgerline.v1.User
-	18,  // 29: ledgerline.v1.NameRequest.as:type_name -> ledgerline.v1.User
-	3,   // 30: ledgerline.v1.RetainRequest.retain_mode:type_name -> ledgerline.v1.RetainMode
-	65,  // 31: ledgerline.v1.RetainRequest.until:type_name -> google.protobuf.Timestamp
-	18,  // 32: ledgerline.v1.RetainRequest.as:type_name -> ledgerline.v1.User
-	18,  // 33: ledgerline.v1.ChangesRequest.as:type_name -> ledgerline.v1.User
-	43,  // 34: ledgerline.v1.ChangesReply.events:type_name -> ledgerline.v1.Event
-	4,   // 35: ledgerline.v1.Event.kind:type_name -> ledgerline.v1.Event.Kind
-	65,  // 36: ledgerline.v1.Event.time:type_name -> google.protobuf.Timestamp
-	3,   // 37: ledgerline.v1.Event.retain_mode:type_name -> ledgerline.v1.RetainMode
-	65,  // 38: ledgerline.v1.Event.until:type_name -> google.protobuf.Timestamp
-	45,  // 39: ledgerline.v1.UsageReply.vault:type_name -> ledgerline.v1.Vault
-	3,   // 40: ledgerline.v1.Vault.retain_mode:type_name -> ledgerline.v1.RetainMode
-	3,   // 41: ledgerline.v1.MakeVaultRequest.retain_mode:type_name -> ledgerline.v1.RetainMode
-	1,   // 42: ledgerline.v1.OpenRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
-	18,  // 43: ledgerline.v1.OpenRequest.as:type_name -> ledgerline.v1.User
-	19,  // 44: ledgerline.v1.OpenReply.attr:type_name -> ledgerline.v1.Attr
-	20,  // 45: ledgerline.v1.OpenReply.lease:type_name -> ledgerline.v1.Lease
-	45,  // 46: ledgerline.v1.OpenReply.vault:type_name -> ledgerline.v1.Vault
-	1,   // 47: ledgerline.v1.CreateOpenRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
-	18,  // 48: ledgerline.v1.CreateOpenRequest.as:type_name -> ledgerline.v1.User
-	1,   // 49: ledgerline.v1.AcquireRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
-	18,  // 50: ledgerline.v1.AcquireRequest.as:type_name -> ledgerline.v1.User
-	2,   // 51: ledgerline.v1.AcquireRequest.lock_space:type_name -> ledgerline.v1.LockSpace
-	2,   // 52: ledgerline.v1.GetLeaseRequest.lock_space:type_name -> ledgerline.v1.LockSpace
-	1,   // 53: ledgerline.v1.GetLeaseRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
-	20,  // 54: ledgerline.v1.GetLeaseReply.lease:type_name -> ledgerline.v1.Lease
-	21,  // 55: ledgerline.v1.Metadata.Stat:input_type -> ledgerline.v1.PathRequest
-	21,  // 56: ledgerline.v1.Metadata.Readlink:input_type -> ledgerline.v1.PathRequest
-	23,  // 57: ledgerline.v1.Metadata.List:input_type -> ledgerline.v1.ListRequest
-	27,  // 58: ledgerline.v1.Metadata.GetXattr:input_type -> ledgerline.v1.GetXattrRequest
-	21,  // 59: ledgerline.v1.Metadata.ListXattr:input_type -> ledgerline.v1.PathRequest
-	30,  // 60: ledgerline.v1.Metadata.Create:input_type -> ledgerline.v1.CreateRequest
-	31,  // 61: ledgerline.v1.Metadata.Mkdir:input_type -> ledgerline.v1.MkdirRequest
-	32,  // 62: ledgerline.v1.Metadata.Mknod:input_type -> ledgerline.v1.MknodRequest
-	33,  // 63: ledgerline.v1.Metadata.Symlink:input_type -> ledgerline.v1.SymlinkRequest
-	34,  // 64: ledgerline.v1.Metadata.Link:input_type -> ledgerline.v1.LinkRequest
-	35,  // 65: ledgerline.v1.Metadata.Unlink:input_type -> ledgerline.v1.RemoveRequest
-	35,  // 66: ledgerline.v1.Metadata.Rmdir:input_type -> ledgerline.v1.RemoveRequest
-	36,  // 67: ledgerline.v1.Metadata.Rename:input_type -> ledgerline.v1.RenameRequest
-	37,  // 68: ledgerline.v1.Metadata.SetAttr:input_type -> ledgerline.v1.SetAttrRequest
-	38,  // 69: ledgerline.v1.Metadata.SetXattr:input_type -> ledgerline.v1.SetXattrRequest
-	39,  // 70: ledgerline.v1.Metadata.RemoveXattr:input_type -> ledgerline.v1.NameRequest
-	40,  // 71: ledgerline.v1.Metadata.Retain:input_type -> ledgerline.v1.RetainRequest
-	39,  // 72: ledgerline.v1.Metadata.Hold:input_type -> ledgerline.v1.NameRequest
-	39,  // 73: ledgerline.v1.Metadata.Unhold:input_type -> ledgerline.v1.NameRequest
-	21,  // 74: ledgerline.v1.Metadata.Usage:input_type -> ledgerline.v1.PathRequest
-	46,  // 75: ledgerline.v1.Metadata.MakeVault:input_type -> ledgerline.v1.MakeVaultRequest
-	47,  // 76: ledgerline.v1.Metadata.SetQuota:input_type -> ledgerline.v1.FiguresRequest
-	47,  // 77: ledgerline.v1.Metadata.SetUsage:input_type -> ledgerline.v1.FiguresRequest
-	48,  // 78: ledgerline.v1.Metadata.SetShares:input_type -> ledgerline.v1.SetSharesRequest
-	49,  // 79: ledgerline.v1.Metadata.SetLongestTerm:input_type -> ledgerline.v1.SetLongestTermRequest
-	50,  // 80: ledgerline.v1.Metadata.EndSessions:input_type -> ledgerline.v1.EndSessionsRequest
-	41,  // 81: ledgerline.v1.Metadata.Watch:input_type -> ledgerline.v1.ChangesRequest
-	41,  // 82: ledgerline.v1.Metadata.Changes:input_type -> ledgerline.v1.ChangesRequest
-	21,  // 83: ledgerline.v1.Metadata.Unwatch:input_type -> ledgerline.v1.PathRequest
-	52,  // 84: ledgerline.v1.Metadata.OpenSession:input_type -> ledgerline.v1.OpenSessionRequest
-	54,  // 85: ledgerline.v1.Metadata.KeepAlive:input_type -> ledgerline.v1.SessionRequest
-	54,  // 86: ledgerline.v1.Metadata.CloseSession:input_type -> ledgerline.v1.SessionRequest
-	55,  // 87: ledgerline.v1.Metadata.Open:input_type -> ledgerline.v1.OpenRequest
-	58,  // 88: ledgerline.v1.Metadata.Close:input_type -> ledgerline.v1.CloseRequest
-	57,  // 89: ledgerline.v1.Metadata.CreateOpen:input_type -> ledgerline.v1.CreateOpenRequest
-	37,  // 90: ledgerline.v1.Metadata.SetAttrClose:input_type -> ledgerline.v1.SetAttrRequest
-	59,  // 91: ledgerline.v1.Metadata.Nonce:input_type -> ledgerline.v1.NonceRequest
-	60,  // 92: ledgerline.v1.Metadata.Acquire:input_type -> ledgerline.v1.AcquireRequest
-	61,  // 93: ledgerline.v1.Metadata.Renew:input_type -> ledgerline.v1.RenewRequest
-	62,  // 94: ledgerline.v1.Metadata.Release:input_type -> ledgerline.v1.ReleaseRequest
-	63,  // 95: ledgerline.v1.Metadata.GetLease:input_type -> ledgerline.v1.GetLeaseRequest
-	5,   // 96: ledgerline.v1.Metadata.Pipeline:input_type -> ledgerline.v1.Frame
-	66,  // 97: ledgerline.v1.Cell.Status:input_type -> google.protobuf.Empty
-	67,  // 98: ledgerline.v1.Cell.Lineage:input_type -> ledgerline.v1.LineageRequest
-	6,   // 99: ledgerline.v1.Cell.Eject:input_type -> ledgerline.v1.ExecutorRequest
-	6,   // 100: ledgerline.v1.Cell.Rebuild:input_type -> ledgerline.v1.ExecutorRequest
-	6,   // 101: ledgerline.v1.Cell.Trust:input_type -> ledgerline.v1.ExecutorRequest
-	6,   // 102: ledgerline.v1.Cell.Rotate:input_type -> ledgerline.v1.ExecutorRequest
-	66,  // 103: ledgerline.v1.Cell.ClearQuarantine:input_type -> google.protobuf.Empty
-	66,  // 104: ledgerline.v1.Cell.AcceptClocks:input_type -> google.protobuf.Empty
-	7,   // 105: ledgerline.v1.Cell.FollowClock:input_type -> ledgerline.v1.FollowClockRequest
-	66,  // 106: ledgerline.v1.Cell.Admit:input_type -> google.protobuf.Empty
-	66,  // 107: ledgerline.v1.Cell.AdmitAcceptingLoss:input_type -> google.protobuf.Empty
-	8,   // 108: ledgerline.v1.Cell.AdmitRevoking:input_type -> ledgerline.v1.AdmitRequest
-	9,   // 109: ledgerline.v1.Cell.Revoke:input_type -> ledgerline.v1.RevokeRequest
-	10,  // 110: ledgerline.v1.Cell.SwitchRules:input_type -> ledgerline.v1.SwitchRulesRequest
-	11,  // 111: ledgerline.v1.Cell.CopyRange:input_type -> ledgerline.v1.CopyRangeRequest
-	14,  // 112: ledgerline.v1.Cell.CopyChanges:input_type -> ledgerline.v1.CopyChangesRequest
-	16,  // 113: ledgerline.v1.Cell.PauseWrites:input_type -> ledgerline.v1.PauseWritesRequest
-	17,  // 114: ledgerline.v1.Cell.ResumeWrites:input_type -> ledgerline.v1.Pause
-	19,  // 115: ledgerline.v1.Metadata.Stat:output_type -> ledgerline.v1.Attr
-	22,  // 116: ledgerline.v1.Metadata.Readlink:output_type -> ledgerline.v1.ReadlinkReply
-	24,  // 117: ledgerline.v1.Metadata.List:output_type -> ledgerline.v1.ListReply
-	28,  // 118: ledgerline.v1.Metadata.GetXattr:output_type -> ledgerline.v1.ValueReply
-	29,  // 119: ledgerline.v1.Metadata.ListXattr:output_type -> ledgerline.v1.ListXattrReply
-	19,  // 120: ledgerline.v1.Metadata.Create:output_type -> ledgerline.v1.Attr
-	19,  // 121: ledgerline.v1.Metadata.Mkdir:output_type -> ledgerline.v1.Attr
-	19,  // 122: ledgerline.v1.Metadata.Mknod:output_type -> ledgerline.v1.Attr
-	19,  // 123: ledgerline.v1.Metadata.Symlink:output_type -> ledgerline.v1.Attr
-	19,  // 124: ledgerline.v1.Metadata.Link:output_type -> ledgerline.v1.Attr
-	66,  // 125: ledgerline.v1.Metadata.Unlink:output_type -> google.protobuf.Empty
-	66,  // 126: ledgerline.v1.Metadata.Rmdir:output_type -> google.protobuf.Empty
-	66,  // 127: ledgerline.v1.Metadata.Rename:output_type -> google.protobuf.Empty
-	19,  // 128: ledgerline.v1.Metadata.SetAttr:output_type -> ledgerline.v1.Attr
-	19,  // 129: ledgerline.v1.Metadata.SetXattr:output_type -> ledgerline.v1.Attr
-	19,  // 130: ledgerline.v1.Metadata.RemoveXattr:output_type -> ledgerline.v1.Attr
-	19,  // 131: ledgerline.v1.Metadata.Retain:output_type -> ledgerline.v1.Attr
-	19,  // 132: ledgerline.v1.Metadata.Hold:output_type -> ledgerline.v1.Attr
-	19,  // 133: ledgerline.v1.Metadata.Unhold:output_type -> ledgerline.v1.Attr
-	44,  // 134: ledgerline.v1.Metadata.Usage:output_type -> ledgerline.v1.UsageReply
-	19,  // 135: ledgerline.v1.Metadata.MakeVault:output_type -> ledgerline.v1.Attr
-	66,  // 136: ledgerline.v1.Metadata.SetQuota:output_type -> google.protobuf.Empty
-	66,  // 137: ledgerline.v1.Metadata.SetUsage:output_type -> google.protobuf.Empty
-	66,  // 138: ledgerline.v1.Metadata.SetShares:output_type -> google.protobuf.Empty
-	66,  // 139: ledgerline.v1.Metadata.SetLongestTerm:output_type -> google.protobuf.Empty
-	51,  // 140: ledgerline.v1.Metadata.EndSessions:output_type -> ledgerline.v1.EndSessionsReply
-	42,  // 141: ledgerline.v1.Metadata.Watch:output_type -> ledgerline.v1.ChangesReply
-	42,  // 142: ledgerline.v1.Metadata.Changes:output_type -> ledgerline.v1.ChangesReply
-	66,  // 143: ledgerline.v1.Metadata.Unwatch:output_type -> google.protobuf.Empty
-	53,  // 144: ledgerline.v1.Metadata.OpenSession:output_type -> ledgerline.v1.OpenSessionReply
-	66,  // 145: ledgerline.v1.Metadata.KeepAlive:output_type -> google.protobuf.Empty
-	66,  // 146: ledgerline.v1.Metadata.CloseSession:output_type -> google.protobuf.Empty
-	56,  // 147: ledgerline.v1.Metadata.Open:output_type -> ledgerline.v1.OpenReply
-	66,  // 148: ledgerline.v1.Metadata.Close:output_type -> google.protobuf.Empty
-	56,  // 149: ledgerline.v1.Metadata.CreateOpen:output_type -> ledgerline.v1.OpenReply
-	19,  // 150: ledgerline.v1.Metadata.SetAttrClose:output_type -> ledgerline.v1.Attr
-	28,  // 151: ledgerline.v1.Metadata.Nonce:output_type -> ledgerline.v1.ValueReply
-	20,  // 152: ledgerline.v1.Metadata.Acquire:output_type -> ledgerline.v1.Lease
-	20,  // 153: ledgerline.v1.Metadata.Renew:output_type -> ledgerline.v1.Lease
-	66,  // 154: ledgerline.v1.Metadata.Release:output_type -> google.protobuf.Empty
-	64,  // 155: ledgerline.v1.Metadata.GetLease:output_type -> ledgerline.v1.GetLeaseReply
-	5,   // 156: ledgerline.v1.Metadata.Pipeline:output_type -> ledgerline.v1.Frame
-	68,  // 157: ledgerline.v1.Cell.Status:output_type -> ledgerline.v1.CellStatus
-	69,  // 158: ledgerline.v1.Cell.Lineage:output_type -> ledgerline.v1.LineageReply
-	66,  // 159: ledgerline.v1.Cell.Eject:output_type -> google.protobuf.Empty
-	66,  // 160: ledgerline.v1.Cell.Rebuild:output_type -> google.protobuf.Empty
-	66,  // 161: ledgerline.v1.Cell.Trust:output_type -> google.protobuf.Empty
-	66,  // 162: ledgerline.v1.Cell.Rotate:output_type -> google.protobuf.Empty
-	66,  // 163: ledgerline.v1.Cell.ClearQuarantine:output_type -> google.protobuf.Empty
-	66,  // 164: ledgerline.v1.Cell.AcceptClocks:output_type -> google.protobuf.Empty
-	66,  // 165: ledgerline.v1.Cell.FollowClock:output_type -> google.protobuf.Empty
-	66,  // 166: ledgerline.v1.Cell.Admit:output_type -> google.protobuf.Empty
-	66,  // 167: ledgerline.v1.Cell.AdmitAcceptingLoss:output_type -> google.protobuf.Empty
-	66,  // 168: ledgerline.v1.Cell.AdmitRevoking:output_type -> google.protobuf.Empty
-	66,  // 169: ledgerline.v1.Cell.Revoke:output_type -> google.protobuf.Empty
-	66,  // 170: ledgerline.v1.Cell.SwitchRules:output_type -> google.protobuf.Empty
-	12,  // 171: ledgerline.v1.Cell.CopyRange:output_type -> ledgerline.v1.CopyRangeReply
-	15,  // 172: ledgerline.v1.Cell.CopyChanges:output_type -> ledgerline.v1.CopyChangesReply
-	17,  // 173: ledgerline.v1.Cell.PauseWrites:output_type -> ledgerline.v1.Pause
-	66,  // 174: ledgerline.v1.Cell.ResumeWrites:output_type -> google.protobuf.Empty
-	115, // [115:175] is the sub-list for method output_type
-	55,  // [55:115] is the sub-list for method input_type
-	55,  // [55:55] is the sub-list for extension type_name
-	55,  // [55:55] is the sub-list for extension extendee
-	0,   // [0:55] is the sub-list for field type_name
+	3,   // 25: ledgerline.v1.RenameRequest.retain_mode:type_name -> ledgerline.v1.RetainMode
+	69,  // 26: ledgerline.v1.RenameRequest.until:type_name -> google.protobuf.Timestamp
+	69,  // 27: ledgerline.v1.SetAttrRequest.atime:type_name -> google.protobuf.Timestamp
+	69,  // 28: ledgerline.v1.SetAttrRequest.mtime:type_name -> google.protobuf.Timestamp
+	18,  // 29: ledgerline.v1.SetAttrRequest.as:type_name -> ledgerline.v1.User
+	18,  // 30: ledgerline.v1.SetXattrRequest.as:type_name -> ledgerline.v1.User
+	18,  // 31: ledgerline.v1.NameRequest.as:type_name -> ledgerline.v1.User
+	3,   // 32: ledgerline.v1.RetainRequest.retain_mode:type_name -> ledgerline.v1.RetainMode
+	69,  // 33: ledgerline.v1.RetainRequest.until:type_name -> google.protobuf.Timestamp
+	18,  // 34: ledgerline.v1.RetainRequest.as:type_name -> ledgerline.v1.User
+	18,  // 35: ledgerline.v1.ChangesRequest.as:type_name -> ledgerline.v1.User
+	43,  // 36: ledgerline.v1.ChangesReply.events:type_name -> ledgerline.v1.Event
+	4,   // 37: ledgerline.v1.Event.kind:type_name -> ledgerline.v1.Event.Kind
+	69,  // 38: ledgerline.v1.Event.time:type_name -> google.protobuf.Timestamp
+	3,   // 39: ledgerline.v1.Event.retain_mode:type_name -> ledgerline.v1.RetainMode
+	69,  // 40: ledgerline.v1.Event.until:type_name -> google.protobuf.Timestamp
+	49,  // 41: ledgerline.v1.UsageReply.vault:type_name -> ledgerline.v1.Vault
+	45,  // 42: ledgerline.v1.UsageReply.history:type_name -> ledgerline.v1.History
+	69,  // 43: ledgerline.v1.History.opened:type_name -> google.protobuf.Timestamp
+	69,  // 44: ledgerline.v1.History.switched:type_name -> google.protobuf.Timestamp
+	48,  // 45: ledgerline.v1.ArrivalsReply.arrivals:type_name -> ledgerline.v1.Arrival
+	3,   // 46: ledgerline.v1.Vault.retain_mode:type_name -> ledgerline.v1.RetainMode
+	3,   // 47: ledgerline.v1.MakeVaultRequest.retain_mode:type_name -> ledgerline.v1.RetainMode
+	1,   // 48: ledgerline.v1.OpenRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
+	18,  // 49: ledgerline.v1.OpenRequest.as:type_name -> ledgerline.v1.User
+	19,  // 50: ledgerline.v1.OpenReply.attr:type_name -> ledgerline.v1.Attr
+	20,  // 51: ledgerline.v1.OpenReply.lease:type_name -> ledgerline.v1.Lease
+	49,  // 52: ledgerline.v1.OpenReply.vault:type_name -> ledgerline.v1.Vault
+	1,   // 53: ledgerline.v1.CreateOpenRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
+	18,  // 54: ledgerline.v1.CreateOpenRequest.as:type_name -> ledgerline.v1.User
+	1,   // 55: ledgerline.v1.AcquireRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
+	18,  // 56: ledgerline.v1.AcquireRequest.as:type_name -> ledgerline.v1.User
+	2,   // 57: ledgerline.v1.AcquireRequest.lock_space:type_name -> ledgerline.v1.LockSpace
+	2,   // 58: ledgerline.v1.GetLeaseRequest.lock_space:type_name -> ledgerline.v1.LockSpace
+	1,   // 59: ledgerline.v1.GetLeaseRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
+	20,  // 60: ledgerline.v1.GetLeaseReply.lease:type_name -> ledgerline.v1.Lease
+	21,  // 61: ledgerline.v1.Metadata.Stat:input_type -> ledgerline.v1.PathRequest
+	21,  // 62: ledgerline.v1.Metadata.Readlink:input_type -> ledgerline.v1.PathRequest
+	23,  // 63: ledgerline.v1.Metadata.List:input_type -> ledgerline.v1.ListRequest
+	27,  // 64: ledgerline.v1.Metadata.GetXattr:input_type -> ledgerline.v1.GetXattrRequest
+	21,  // 65: ledgerline.v1.Metadata.ListXattr:input_type -> ledgerline.v1.PathRequest
+	30,  // 66: ledgerline.v1.Metadata.Create:input_type -> ledgerline.v1.CreateRequest
+	31,  // 67: ledgerline.v1.Metadata.Mkdir:input_type -> ledgerline.v1.MkdirRequest
+	32,  // 68: ledgerline.v1.Metadata.Mknod:input_type -> ledgerline.v1.MknodRequest
+	33,  // 69: ledgerline.v1.Metadata.Symlink:input_type -> ledgerline.v1.SymlinkRequest
+	34,  // 70: ledgerline.v1.Metadata.Link:input_type -> ledgerline.v1.LinkRequest
+	35,  // 71: ledgerline.v1.Metadata.Unlink:input_type -> ledgerline.v1.RemoveRequest
+	35,  // 72: ledgerline.v1.Metadata.Rmdir:input_type -> ledgerline.v1.RemoveRequest
+	36,  // 73: ledgerline.v1.Metadata.Rename:input_type -> ledgerline.v1.RenameRequest
+	37,  // 74: ledgerline.v1.Metadata.SetAttr:input_type -> ledgerline.v1.SetAttrRequest
+	38,  // 75: ledgerline.v1.Metadata.SetXattr:input_type -> ledgerline.v1.SetXattrRequest
+	39,  // 76: ledgerline.v1.Metadata.RemoveXattr:input_type -> ledgerline.v1.NameRequest
+	40,  // 77: ledgerline.v1.Metadata.Retain:input_type -> ledgerline.v1.RetainRequest
+	39,  // 78: ledgerline.v1.Metadata.Hold:input_type -> ledgerline.v1.NameRequest
+	39,  // 79: ledgerline.v1.Metadata.Unhold:input_type -> ledgerline.v1.NameRequest
+	21,  // 80: ledgerline.v1.Metadata.Usage:input_type -> ledgerline.v1.PathRequest
+	50,  // 81: ledgerline.v1.Metadata.MakeVault:input_type -> ledgerline.v1.MakeVaultRequest
+	51,  // 82: ledgerline.v1.Metadata.SetQuota:input_type -> ledgerline.v1.FiguresRequest
+	51,  // 83: ledgerline.v1.Metadata.SetUsage:input_type -> ledgerline.v1.FiguresRequest
+	52,  // 84: ledgerline.v1.Metadata.SetShares:input_type -> ledgerline.v1.SetSharesRequest
+	53,  // 85: ledgerline.v1.Metadata.SetLongestTerm:input_type -> ledgerline.v1.SetLongestTermRequest
+	54,  // 86: ledgerline.v1.Metadata.EndSessions:input_type -> ledgerline.v1.EndSessionsRequest
+	41,  // 87: ledgerline.v1.Metadata.Watch:input_type -> ledgerline.v1.ChangesRequest
+	41,  // 88: ledgerline.v1.Metadata.Changes:input_type -> ledgerline.v1.ChangesRequest
+	21,  // 89: ledgerline.v1.Metadata.Unwatch:input_type -> ledgerline.v1.PathRequest
+	46,  // 90: ledgerline.v1.Metadata.Arrivals:input_type -> ledgerline.v1.ArrivalsRequest
+	56,  // 91: ledgerline.v1.Metadata.OpenSession:input_type -> ledgerline.v1.OpenSessionRequest
+	58,  // 92: ledgerline.v1.Metadata.KeepAlive:input_type -> ledgerline.v1.SessionRequest
+	58,  // 93: ledgerline.v1.Metadata.CloseSession:input_type -> ledgerline.v1.SessionRequest
+	59,  // 94: ledgerline.v1.Metadata.Open:input_type -> ledgerline.v1.OpenRequest
+	62,  // 95: ledgerline.v1.Metadata.Close:input_type -> ledgerline.v1.CloseRequest
+	61,  // 96: ledgerline.v1.Metadata.CreateOpen:input_type -> ledgerline.v1.CreateOpenRequest
+	37,  // 97: ledgerline.v1.Metadata.SetAttrClose:input_type -> ledgerline.v1.SetAttrRequest
+	63,  // 98: ledgerline.v1.Metadata.Nonce:input_type -> ledgerline.v1.NonceRequest
+	64,  // 99: ledgerline.v1.Metadata.Acquire:input_type -> ledgerline.v1.AcquireRequest
+	65,  // 100: ledgerline.v1.Metadata.Renew:input_type -> ledgerline.v1.RenewRequest
+	66,  // 101: ledgerline.v1.Metadata.Release:input_type -> ledgerline.v1.ReleaseRequest
+	67,  // 102: ledgerline.v1.Metadata.GetLease:input_type -> ledgerline.v1.GetLeaseRequest
+	5,   // 103: ledgerline.v1.Metadata.Pipeline:input_type -> ledgerline.v1.Frame
+	70,  // 104: ledgerline.v1.Cell.Status:input_type -> google.protobuf.Empty
+	71,  // 105: ledgerline.v1.Cell.Lineage:input_type -> ledgerline.v1.LineageRequest
+	6,   // 106: ledgerline.v1.Cell.Eject:input_type -> ledgerline.v1.ExecutorRequest
+	6,   // 107: ledgerline.v1.Cell.Rebuild:input_type -> ledgerline.v1.ExecutorRequest
+	6,   // 108: ledgerline.v1.Cell.Trust:input_type -> ledgerline.v1.ExecutorRequest
+	6,   // 109: ledgerline.v1.Cell.Rotate:input_type -> ledgerline.v1.ExecutorRequest
+	70,  // 110: ledgerline.v1.Cell.ClearQuarantine:input_type -> google.protobuf.Empty
+	70,  // 111: ledgerline.v1.Cell.AcceptClocks:input_type -> google.protobuf.Empty
+	7,   // 112: ledgerline.v1.Cell.FollowClock:input_type -> ledgerline.v1.FollowClockRequest
+	70,  // 113: ledgerline.v1.Cell.Admit:input_type -> google.protobuf.Empty
+	70,  // 114: ledgerline.v1.Cell.AdmitAcceptingLoss:input_type -> google.protobuf.Empty
+	8,   // 115: ledgerline.v1.Cell.AdmitRevoking:input_type -> ledgerline.v1.AdmitRequest
+	9,   // 116: ledgerline.v1.Cell.Revoke:input_type -> ledgerline.v1.RevokeRequest
+	10,  // 117: ledgerline.v1.Cell.SwitchRules:input_type -> ledgerline.v1.SwitchRulesRequest
+	11,  // 118: ledgerline.v1.Cell.CopyRange:input_type -> ledgerline.v1.CopyRangeRequest
+	14,  // 119: ledgerline.v1.Cell.CopyChanges:input_type -> ledgerline.v1.CopyChangesRequest
+	16,  // 120: ledgerline.v1.Cell.PauseWrites:input_type -> ledgerline.v1.PauseWritesRequest
+	17,  // 121: ledgerline.v1.Cell.ResumeWrites:input_type -> ledgerline.v1.Pause
+	19,  // 122: ledgerline.v1.Metadata.Stat:output_type -> ledgerline.v1.Attr
+	22,  // 123: ledgerline.v1.Metadata.Readlink:output_type -> ledgerline.v1.ReadlinkReply
+	24,  // 124: ledgerline.v1.Metadata.List:output_type -> ledgerline.v1.ListReply
+	28,  // 125: ledgerline.v1.Metadata.GetXattr:output_type -> ledgerline.v1.ValueReply
+	29,  // 126: ledgerline.v1.Metadata.ListXattr:output_type -> ledgerline.v1.ListXattrReply
+	19,  // 127: ledgerline.v1.Metadata.Create:output_type -> ledgerline.v1.Attr
+	19,  // 128: ledgerline.v1.Metadata.Mkdir:output_type -> ledgerline.v1.Attr
+	19,  // 129: ledgerline.v1.Metadata.Mknod:output_type -> ledgerline.v1.Attr
+	19,  // 130: ledgerline.v1.Metadata.Symlink:output_type -> ledgerline.v1.Attr
+	19,  // 131: ledgerline.v1.Metadata.Link:output_type -> ledgerline.v1.Attr
+	70,  // 132: ledgerline.v1.Metadata.Unlink:output_type -> google.protobuf.Empty
+	70,  // 133: ledgerline.v1.Metadata.Rmdir:output_type -> google.protobuf.Empty
+	70,  // 134: ledgerline.v1.Metadata.Rename:output_type -> google.protobuf.Empty
+	19,  // 135: ledgerline.v1.Metadata.SetAttr:output_type -> ledgerline.v1.Attr
+	19,  // 136: ledgerline.v1.Metadata.SetXattr:output_type -> ledgerline.v1.Attr
+	19,  // 137: ledgerline.v1.Metadata.RemoveXattr:output_type -> ledgerline.v1.Attr
+	19,  // 138: ledgerline.v1.Metadata.Retain:output_type -> ledgerline.v1.Attr
+	19,  // 139: ledgerline.v1.Metadata.Hold:output_type -> ledgerline.v1.Attr
+	19,  // 140: ledgerline.v1.Metadata.Unhold:output_type -> ledgerline.v1.Attr
+	44,  // 141: ledgerline.v1.Metadata.Usage:output_type -> ledgerline.v1.UsageReply
+	19,  // 142: ledgerline.v1.Metadata.MakeVault:output_type -> ledgerline.v1.Attr
+	70,  // 143: ledgerline.v1.Metadata.SetQuota:output_type -> google.protobuf.Empty
+	70,  // 144: ledgerline.v1.Metadata.SetUsage:output_type -> google.protobuf.Empty
+	70,  // 145: ledgerline.v1.Metadata.SetShares:output_type -> google.protobuf.Empty
+	70,  // 146: ledgerline.v1.Metadata.SetLongestTerm:output_type -> google.protobuf.Empty
+	55,  // 147: ledgerline.v1.Metadata.EndSessions:output_type -> ledgerline.v1.EndSessionsReply
+	42,  // 148: ledgerline.v1.Metadata.Watch:output_type -> ledgerline.v1.ChangesReply
+	42,  // 149: ledgerline.v1.Metadata.Changes:output_type -> ledgerline.v1.ChangesReply
+	70,  // 150: ledgerline.v1.Metadata.Unwatch:output_type -> google.protobuf.Empty
+	47,  // 151: ledgerline.v1.Metadata.Arrivals:output_type -> ledgerline.v1.ArrivalsReply
+	57,  // 152: ledgerline.v1.Metadata.OpenSession:output_type -> ledgerline.v1.OpenSessionReply
+	70,  // 153: ledgerline.v1.Metadata.KeepAlive:output_type -> google.protobuf.Empty
+	70,  // 154: ledgerline.v1.Metadata.CloseSession:output_type -> google.protobuf.Empty
+	60,  // 155: ledgerline.v1.Metadata.Open:output_type -> ledgerline.v1.OpenReply
+	70,  // 156: ledgerline.v1.Metadata.Close:output_type -> google.protobuf.Empty
+	60,  // 157: ledgerline.v1.Metadata.CreateOpen:output_type -> ledgerline.v1.OpenReply
+	19,  // 158: ledgerline.v1.Metadata.SetAttrClose:output_type -> ledgerline.v1.Attr
+	28,  // 159: ledgerline.v1.Metadata.Nonce:output_type -> ledgerline.v1.ValueReply
+	20,  // 160: ledgerline.v1.Metadata.Acquire:output_type -> ledgerline.v1.Lease
+	20,  // 161: ledgerline.v1.Metadata.Renew:output_type -> ledgerline.v1.Lease
+	70,  // 162: ledgerline.v1.Metadata.Release:output_type -> google.protobuf.Empty
+	68,  // 163: ledgerline.v1.Metadata.GetLease:output_type -> ledgerline.v1.GetLeaseReply
+	5,   // 164: ledgerline.v1.Metadata.Pipeline:output_type -> ledgerline.v1.Frame
+	72,  // 165: ledgerline.v1.Cell.Status:output_type -> ledgerline.v1.CellStatus
+	73,  // 166: ledgerline.v1.Cell.Lineage:output_type -> ledgerline.v1.LineageReply
+	70,  // 167: ledgerline.v1.Cell.Eject:output_type -> google.protobuf.Empty
+	70,  // 168: ledgerline.v1.Cell.Rebuild:output_type -> google.protobuf.Empty
+	70,  // 169: ledgerline.v1.Cell.Trust:output_type -> google.protobuf.Empty
+	70,  // 170: ledgerline.v1.Cell.Rotate:output_type -> google.protobuf.Empty
+	70,  // 171: ledgerline.v1.Cell.ClearQuarantine:output_type -> google.protobuf.Empty
+	70,  // 172: ledgerline.v1.Cell.AcceptClocks:output_type -> google.protobuf.Empty
+	70,  // 173: ledgerline.v1.Cell.FollowClock:output_type -> google.protobuf.Empty
+	70,  // 174: ledgerline.v1.Cell.Admit:output_type -> google.protobuf.Empty
+	70,  // 175: ledgerline.v1.Cell.AdmitAcceptingLoss:output_type -> google.protobuf.Empty
+	70,  // 176: ledgerline.v1.Cell.AdmitRevoking:output_type -> google.protobuf.Empty
+	70,  // 177: ledgerline.v1.Cell.Revoke:output_type -> google.protobuf.Empty
+	70,  // 178: ledgerline.v1.Cell.SwitchRules:output_type -> google.protobuf.Empty
+	12,  // 179: ledgerline.v1.Cell.CopyRange:output_type -> ledgerline.v1.CopyRangeReply
+	15,  // 180: ledgerline.v1.Cell.CopyChanges:output_type -> ledgerline.v1.CopyChangesReply
+	17,  // 181: ledgerline.v1.Cell.PauseWrites:output_type -> ledgerline.v1.Pause
+	70,  // 182: ledgerline.v1.Cell.ResumeWrites:output_type -> google.protobuf.Empty
+	122, // [122:183] is the sub-list for method output_type
+	61,  // [61:122] is the sub-list for method input_type
+	61,  // [61:61] is the sub-list for extension type_name
+	61,  // [61:61] is the sub-list for extension extendee
+	0,   // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_api_ledgerline_proto_init() }
@@ -6412,14 +7294,14 @@ func file_api_ledgerline_proto_init() {
 	file_api_ledgerline_proto_msgTypes[26].OneofWrappers = []any{}
 	file_api_ledgerline_proto_msgTypes[27].OneofWrappers = []any{}
 	file_api_ledgerline_proto_msgTypes[32].OneofWrappers = []any{}
-	file_api_ledgerline_proto_msgTypes[52].OneofWrappers = []any{}
+	file_api_ledgerline_proto_msgTypes[56].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_ledgerline_proto_rawDesc), len(file_api_ledgerline_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   60,
+			NumMessages:   64,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -20,11 +20,27 @@
 //   follow        Follow a symlink in the last component.
 //   session,      Make a write take effect once. IDs rise within a session, and two
 //   request_id    that are unanswered must differ modulo 1024.
+//   unanswered    The lowest request_id of the session that you may yet send or send
+//                 again, so at most this write's own. The cell forgets the replies
+//                 below it and never runs those IDs. Send it with every write: without
+//                 it each reply is kept for 60 s, and too many make writes OVERLOADED
+//                 (docs/using/PROGRAMS.md). Under rules 7 it has no effect.
 //   fence         A lease that the session must still hold.
 //   if_inode,     Make a write conditional.
 //   if_version
 //   override      An administrator overrides governance retention.
 //   as            An administrator acts for another user.
+//
+// These need rules 8, and under rules 7 the answer is INVALID. A gateway of release
+// 0.6.0 ignores them, so see first that Cell.Status shows rules 8.
+//
+//   no_symlinks   Fail with LOOP rather than follow a symlink, in any component.
+//   no_locator    Leave out locators, which hold the keys of blobs.
+//   with_history  Add the subject's History.
+//   abandon       The file is only a part so far, so its vault must not lock it.
+//   whole, resume End that, and take the ending back.
+//   if_closed     Fail with CONFLICT if the file that would be removed, replaced or
+//                 written is open for writing.
 //
 // The numbers of inodes, versions, leases and sessions have their cell's index above
 // bit 48. Only Pipeline carries them without it (docs/operating/CELLS.md).
@@ -83,6 +99,7 @@ const (
 	Metadata_Watch_FullMethodName          = "/ledgerline.v1.Metadata/Watch"
 	Metadata_Changes_FullMethodName        = "/ledgerline.v1.Metadata/Changes"
 	Metadata_Unwatch_FullMethodName        = "/ledgerline.v1.Metadata/Unwatch"
+	Metadata_Arrivals_FullMethodName       = "/ledgerline.v1.Metadata/Arrivals"
 	Metadata_OpenSession_FullMethodName    = "/ledgerline.v1.Metadata/OpenSession"
 	Metadata_KeepAlive_FullMethodName      = "/ledgerline.v1.Metadata/KeepAlive"
 	Metadata_CloseSession_FullMethodName   = "/ledgerline.v1.Metadata/CloseSession"
@@ -139,6 +156,8 @@ type MetadataClient interface {
 	// Changes reads one page of a watched directory's changes.
 	Changes(ctx context.Context, in *ChangesRequest, opts ...grpc.CallOption) (*ChangesReply, error)
 	Unwatch(ctx context.Context, in *PathRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	// Arrivals tells which inodes were renamed or linked, and so what a walk may have missed. It needs rules 8.
+	Arrivals(ctx context.Context, in *ArrivalsRequest, opts ...grpc.CallOption) (*ArrivalsReply, error)
 	OpenSession(ctx context.Context, in *OpenSessionRequest, opts ...grpc.CallOption) (*OpenSessionReply, error)
 	KeepAlive(ctx context.Context, in *SessionRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	CloseSession(ctx context.Context, in *SessionRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
@@ -467,6 +486,16 @@ func (c *metadataClient) Unwatch(ctx context.Context, in *PathRequest, opts ...g
 	return out, nil
 }
 
+func (c *metadataClient) Arrivals(ctx context.Context, in *ArrivalsRequest, opts ...grpc.CallOption) (*ArrivalsReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ArrivalsReply)
+	err := c.cc.Invoke(ctx, Metadata_Arrivals_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *metadataClient) OpenSession(ctx context.Context, in *OpenSessionRequest, opts ...grpc.CallOption) (*OpenSessionReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(OpenSessionReply)
@@ -641,6 +670,8 @@ type MetadataServer interface {
 	// Changes reads one page of a watched directory's changes.
 	Changes(context.Context, *ChangesRequest) (*ChangesReply, error)
 	Unwatch(context.Context, *PathRequest) (*emptypb.Empty, error)
+	// Arrivals tells which inodes were renamed or linked, and so what a walk may have missed. It needs rules 8.
+	Arrivals(context.Context, *ArrivalsRequest) (*ArrivalsReply, error)
 	OpenSession(context.Context, *OpenSessionRequest) (*OpenSessionReply, error)
 	KeepAlive(context.Context, *SessionRequest) (*emptypb.Empty, error)
 	CloseSession(context.Context, *SessionRequest) (*emptypb.Empty, error)
@@ -756,6 +787,9 @@ func (UnimplementedMetadataServer) Changes(context.Context, *ChangesRequest) (*C
 }
 func (UnimplementedMetadataServer) Unwatch(context.Context, *PathRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Unwatch not implemented")
+}
+func (UnimplementedMetadataServer) Arrivals(context.Context, *ArrivalsRequest) (*ArrivalsReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Arrivals not implemented")
 }
 func (UnimplementedMetadataServer) OpenSession(context.Context, *OpenSessionRequest) (*OpenSessionReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method OpenSession not implemented")
@@ -1332,6 +1366,24 @@ func _Metadata_Unwatch_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Metadata_Arrivals_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ArrivalsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MetadataServer).Arrivals(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Metadata_Arrivals_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MetadataServer).Arrivals(ctx, req.(*ArrivalsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Metadata_OpenSession_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(OpenSessionRequest)
 	if err := dec(in); err != nil {
@@ -1673,6 +1725,10 @@ var Metadata_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Unwatch",
 			Handler:    _Metadata_Unwatch_Handler,
+		},
+		{
+			MethodName: "Arrivals",
+			Handler:    _Metadata_Arrivals_Handler,
 		},
 		{
 			MethodName: "OpenSession",

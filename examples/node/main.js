@@ -37,21 +37,23 @@ const call = (method, request) => promisify(metadata[method]).call(metadata, req
 
 const { session } = await call("openSession", { ttlMs: 30_000 });
 const path = `/letters-${session}`;
-await call("mkdir", { path, session, requestId: 1 });
+// `unanswered` is the lowest ID that may yet be sent again: with one write at a time, the write's own.
+// Without it the cell keeps every reply for 60 s, and refuses a busy client's writes as OVERLOADED.
+await call("mkdir", { path, session, requestId: 1, unanswered: 1 });
 
 // After OUTCOME_UNKNOWN or a broken connection, send the same request again: it takes effect once.
-const create = { path: `${path}/1962.txt`, session, requestId: 2 };
+const create = { path: `${path}/1962.txt`, session, requestId: 2, unanswered: 2 };
 const first = await call("create", create);
 const again = await call("create", create);
 console.log(`created inode ${first.inode}, and the retry got inode ${again.inode}`);
 
 // An error's message begins with its code.
-await call("create", { ...create, requestId: 3 }).catch((error) => console.log(`a new request got ${error.details}`));
+await call("create", { ...create, requestId: 3, unanswered: 3 }).catch((error) => console.log(`a new request got ${error.details}`));
 
 const { entries } = await call("list", { path });
 console.log(`${path} holds ${entries.map((entry) => entry.name).join(", ")}`);
 
-await call("unlink", { path: create.path, session, requestId: 4 });
-await call("rmdir", { path, session, requestId: 5 });
+await call("unlink", { path: create.path, session, requestId: 4, unanswered: 4 });
+await call("rmdir", { path, session, requestId: 5, unanswered: 5 });
 await call("closeSession", { session });
 metadata.getChannel().close(); // its own close is the API's

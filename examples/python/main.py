@@ -46,25 +46,27 @@ def file_a_letter(metadata, messages):
 
     session = call(metadata.OpenSession, messages.OpenSessionRequest(ttl_ms=30_000)).session
     path = f"/letters-{session}"
-    call(metadata.Mkdir, messages.MkdirRequest(path=path, session=session, request_id=1))
+    # `unanswered` is the lowest ID that may yet be sent again: with one write at a time, the write's own.
+    # Without it the cell keeps every reply for 60 s, and refuses a busy client's writes as OVERLOADED.
+    call(metadata.Mkdir, messages.MkdirRequest(path=path, session=session, request_id=1, unanswered=1))
 
     # After OUTCOME_UNKNOWN or a broken connection, send the same request again: it takes effect once.
     letter = f"{path}/1962.txt"
-    first = call(metadata.Create, messages.CreateRequest(path=letter, session=session, request_id=2))
-    again = call(metadata.Create, messages.CreateRequest(path=letter, session=session, request_id=2))
+    first = call(metadata.Create, messages.CreateRequest(path=letter, session=session, request_id=2, unanswered=2))
+    again = call(metadata.Create, messages.CreateRequest(path=letter, session=session, request_id=2, unanswered=2))
     print(f"created inode {first.inode}, and the retry got inode {again.inode}")
 
     # An error's message begins with its code.
     try:
-        call(metadata.Create, messages.CreateRequest(path=letter, session=session, request_id=3))
+        call(metadata.Create, messages.CreateRequest(path=letter, session=session, request_id=3, unanswered=3))
     except grpc.RpcError as error:
         print(f"a new request got {error.details()}")
 
     names = [entry.name for entry in call(metadata.List, messages.ListRequest(path=path)).entries]
     print(f"{path} holds {', '.join(names)}")
 
-    call(metadata.Unlink, messages.RemoveRequest(path=letter, session=session, request_id=4))
-    call(metadata.Rmdir, messages.RemoveRequest(path=path, session=session, request_id=5))
+    call(metadata.Unlink, messages.RemoveRequest(path=letter, session=session, request_id=4, unanswered=4))
+    call(metadata.Rmdir, messages.RemoveRequest(path=path, session=session, request_id=5, unanswered=5))
     call(metadata.CloseSession, messages.SessionRequest(session=session))
 
 

@@ -66,10 +66,12 @@ func (b *batch) add(tag uint64, request []byte) meta.Code {
 		// that prefix, and nothing bounds those. No reply shows whether a backlink is short.
 		prefix = 0
 	}
-	if prefix != decoded.Prefix || ifInode != decoded.IfInode {
+	dropped := b.pipeline.gateway.dropUnanswered(&decoded.Request)
+	if dropped || prefix != decoded.Prefix || ifInode != decoded.IfInode {
 		var whole meta.Request
 		_ = whole.Decode(string(request)) // it has passed the check
 		whole.Prefix, whole.IfInode, whole.IfVersion = prefix, decoded.IfInode, decoded.IfVersion
+		whole.Unanswered = decoded.Unanswered
 		calls = whole.Append(calls[:start+len(who.encoded)])
 	}
 	if !who.account.admit(op, len(calls)-start) {

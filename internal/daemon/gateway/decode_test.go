@@ -21,7 +21,7 @@ import (
 // Fields are converted by name, so the compiler cannot notice one that is forgotten.
 func TestNoFieldOfATypedRequestIsIgnored(t *testing.T) {
 	methods := api.File_api_ledgerline_proto.Services().ByName("Metadata").Methods()
-	ops := map[string]meta.Op{"CreateOpen": meta.OpCreate, "SetAttrClose": meta.OpClose, "EndSessions": meta.OpRevoke}
+	ops := map[string]meta.Op{"CreateOpen": meta.OpCreate, "SetAttrClose": meta.OpClose, "EndSessions": meta.OpRevoke, "Arrivals": meta.OpMoves}
 	for op := meta.OpStat; op <= meta.LastOp; op++ {
 		// Gateways look for places and pin them themselves, only the Go client follows moves, caches and uses the trash, and the name Revoke was taken.
 		if op != meta.OpPlaces && op != meta.OpPin && op != meta.OpMoves && op != meta.OpRevoke && !op.IsCaching() && (op < meta.OpTrash || op > meta.OpSetGauge) {

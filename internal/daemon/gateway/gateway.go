@@ -69,6 +69,8 @@ type gateway struct {
 	fail      func(error)
 	health    *health.Server
 	cutOff    atomic.Bool
+	// rules are those of the latest view, or 0 before the first.
+	rules atomic.Uint32
 	// cellIndex is its own cell's among cells.
 	cellIndex   int
 	credentials *pki.Credentials
@@ -210,6 +212,7 @@ func (g *gateway) Receive(from *node.Peer, m *wire.Message) {
 		if view.Term != former.GetTerm() {
 			g.holders.recalls.Forget()
 		}
+		g.rules.Store(view.Rules)
 		g.ticksSinceView = 0
 		g.room = roomIn(view)
 		g.userLimit.wanted = userLimitFor(view)

@@ -108,7 +108,7 @@ func eventOf(e meta.Event) *api.Event {
 		event.RetainMode = api.RetainMode(detail.Detail)
 		event.AsDefault = detail.Op == meta.OpRetain
 		event.PeriodS = uint64(detail.Term)
-	case detail.Op == meta.OpRetain && detail.Term != 0:
+	case (detail.Op == meta.OpRetain || detail.Op == meta.OpRename) && detail.Term != 0:
 		event.RetainMode = api.RetainMode(detail.Detail)
 		event.Until = timestamp(detail.Term)
 	}
@@ -125,7 +125,32 @@ func vaultOf(v meta.Vault) *api.Vault {
 func usageOf(r *meta.Reply) *api.UsageReply {
 	u := r.Usage
 	u.Unmark()
-	return &api.UsageReply{Account: u.Account, Files: u.Files, Bytes: u.Bytes, FileLimit: u.FileLimit, ByteLimit: u.ByteLimit, Vault: vaultOf(r.Vault)}
+	return &api.UsageReply{
+		Account: u.Account, Files: u.Files, Bytes: u.Bytes, FileLimit: u.FileLimit, ByteLimit: u.ByteLimit,
+		Vault: vaultOf(r.Vault), History: historyOf(r.History),
+	}
+}
+
+func historyOf(h *meta.History) *api.History {
+	if h == nil {
+		return nil
+	}
+	history := &api.History{Overwritten: h.Overwritten, Switched: timestamp(h.Switched)}
+	if h.Opened != 0 {
+		history.Opened = timestamp(h.Opened)
+	}
+	return history
+}
+
+func arrivalsOf(r *meta.Reply) *api.ArrivalsReply {
+	if r.Moves == nil {
+		return new(api.ArrivalsReply)
+	}
+	reply := &api.ArrivalsReply{Leap: r.Moves.Leap, Count: r.Moves.Count}
+	for _, a := range r.Moves.Arrivals {
+		reply.Arrivals = append(reply.Arrivals, &api.Arrival{Inode: a.Inode, Directory: a.Directory})
+	}
+	return reply
 }
 
 func remainderOf(r *meta.Reply) *api.EndSessionsReply { return &api.EndSessionsReply{More: r.More} }

@@ -15,13 +15,18 @@ import (
 
 var defaultModes = map[meta.Op]uint32{meta.OpCreate: 0o644, meta.OpMknod: 0o644, meta.OpMkdir: 0o755}
 
+// refusedByRules7 has no effect on a write. It goes with the flags that rules 7 would at times ignore, leaving a deposit unguarded.
+const refusedByRules7 = meta.NoLocator
+
 // A field of a given name means the same in every typed request. These are the
 // ones that stand for a bit.
 var (
 	flagFields = map[protoreflect.Name]meta.Flags{
 		"follow": meta.Follow, "no_replace": meta.NoReplace, "exchange": meta.Exchange, "must_exist": meta.MustExist,
 		"override": meta.Override, "as_default": meta.Default, "created": meta.Created, "with_xattrs": meta.WithXattrs,
-		"stepwise": meta.Stepwise,
+		"stepwise": meta.Stepwise, "whole": meta.Whole, "resume": meta.Resume, "hold": meta.AndHold,
+		"no_symlinks": meta.NoSymlinks, "no_locator": meta.NoLocator, "with_history": meta.WithHistory,
+		"abandon": meta.Abandon | refusedByRules7, "if_closed": meta.IfClosed | refusedByRules7,
 	}
 	accessFields = map[protoreflect.Name]meta.Access{"read": meta.Read, "write": meta.Write}
 	setFields    = map[protoreflect.Name]meta.Set{
@@ -49,6 +54,9 @@ func requestOf(op meta.Op, in proto.Message) (r *meta.Request, err error) {
 		}
 		return err == nil
 	})
+	if op == meta.OpRename && (r.RetainMode != 0 || r.Until != 0) {
+		r.Flags |= meta.AndRetain
+	}
 	return r, err
 }
 
@@ -59,7 +67,7 @@ func setField(r *meta.Request, name protoreflect.Name, v protoreflect.Value) boo
 		r.Path = v.String()
 	case "to_path":
 		r.ToPath = v.String()
-	case "name":
+	case "name", "hold":
 		r.Name = v.String()
 	case "page":
 		r.Name = string(v.Bytes())
@@ -99,6 +107,8 @@ func setNumber(r *meta.Request, name protoreflect.Name, v protoreflect.Value) {
 		r.Session = v.Uint()
 	case "request_id":
 		r.ID = v.Uint()
+	case "unanswered":
+		r.Unanswered = v.Uint()
 	case "at":
 		r.At = v.Uint()
 	case "to_at":

@@ -78,6 +78,10 @@ func (s metadataService) doLocal(ctx context.Context, request *meta.Request) (*m
 	if request.HasAmbiguousCursor() {
 		return nil, api.StatusError(errAmbiguousCursor) // the bare code would not say what to do
 	}
+	if request.Session == 0 || !request.Op.NeedsID() {
+		request.Unanswered = 0 // it is ignored wherever request_id is
+	}
+	s.dropUnanswered(request)
 	call := request.Append(append([]byte(nil), who.encoded...))
 	_, weight, err := check(call)
 	if err != nil {
@@ -110,6 +114,9 @@ func (s metadataService) doLocal(ctx context.Context, request *meta.Request) (*m
 	reply := new(meta.Reply)
 	if reply.Decode(string(voted)) != nil {
 		return nil, api.StatusError(fmt.Errorf("%w: the reply cannot be read", meta.OutcomeUnknown))
+	}
+	if rules := meta.Rules(s.rules.Load()); reply.Code == meta.Invalid && rules != 0 && request.Needs() > rules {
+		return nil, api.StatusError(fmt.Errorf("%w: the request needs rules %d, and the cell follows rules %d", meta.Invalid, request.Needs(), rules))
 	}
 	if reply.Code != meta.OK {
 		return nil, api.StatusError(reply.Code)
@@ -305,6 +312,10 @@ func (s metadataService) Unhold(ctx context.Context, in *api.NameRequest) (*api.
 
 func (s metadataService) Changes(ctx context.Context, in *api.ChangesRequest) (*api.ChangesReply, error) {
 	return serve(ctx, s, meta.OpChanges, in, changesOf)
+}
+
+func (s metadataService) Arrivals(ctx context.Context, in *api.ArrivalsRequest) (*api.ArrivalsReply, error) {
+	return serveWith(ctx, s, meta.OpMoves, meta.Arrivals, in, arrivalsOf)
 }
 
 func (s metadataService) Unwatch(ctx context.Context, in *api.PathRequest) (*emptypb.Empty, error) {
