@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"ledgerline/internal/core/variant"
+	"ledgerline/internal/daemon/background"
 	"ledgerline/internal/daemon/pagecache"
 	"ledgerline/internal/variant/btree"
 	"ledgerline/internal/variant/isam"
@@ -28,7 +29,7 @@ func must(t *testing.T, err error) {
 }
 
 func openIn(open variant.Open, dir string) (variant.Store, error) {
-	return open(variant.Options{Dir: dir, MemoryBytes: 64 << 20, Reader: pagecache.New(dir)})
+	return open(variant.Options{Dir: dir, MemoryBytes: 64 << 20, Reader: pagecache.New(dir), Writer: background.Alone()})
 }
 
 // smallStore returns the files of a store with one checkpoint, by their names.

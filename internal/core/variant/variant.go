@@ -35,6 +35,11 @@ type Options struct {
 	MemoryBytes int64
 	// Reader reads files in Dir. It is never nil, and outlives the store. A variant need not use it.
 	Reader Reader
+	// Writer makes every write, sync and freeing of blocks in Dir. It is never nil, and outlives the store.
+	Writer Writer
+	// Phase, from 0 up to 1, is far from that of any other copy of this variant in the cell. All copies
+	// take the same checkpoints, so a store shifts its flushes and merges by this part of their periods.
+	Phase float64
 }
 
 // Open opens or creates a variant's store. It may take time, and should use it to
@@ -67,8 +72,9 @@ type Store interface {
 	// every checkpoint after oldest again, through newest at least, before it
 	// scans the store or starts a machine.
 	//
-	// The host keeps checkpoints until oldest has passed them, so it must
-	// follow Apply within about 30 seconds, for idle files too.
+	// The host keeps checkpoints until oldest has passed them. They are the store's
+	// log, so it needs none of its own. Oldest must follow Apply within about 60 seconds, for
+	// idle files too, and closely enough that applying them again takes about 5 seconds at most.
 	Marks() (oldest, newest uint64)
 
 	// Apply moves the store to the next checkpoint with a sorted batch, which

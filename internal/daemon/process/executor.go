@@ -9,6 +9,7 @@ import (
 	"ledgerline/internal/core/executor"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/variant"
+	"ledgerline/internal/daemon/background"
 	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/internal/daemon/pagecache"
 	"ledgerline/internal/daemon/release"
@@ -29,7 +30,7 @@ func MainExecutor(open variant.Open) {
 
 func buildExecutor(kit *Kit) (node.Actor, error) {
 	dir := filepath.Join(kit.Config.Dir, "store")
-	options := variant.Options{Dir: dir, MemoryBytes: kit.Config.MemoryBytes, Reader: pagecache.New(dir)}
+	options := variant.Options{Dir: dir, MemoryBytes: kit.Config.MemoryBytes, Reader: pagecache.New(dir), Writer: background.Alone()}
 	return executor.New(kit.Env, &kit.Config.Cell, func() (variant.Store, error) { return openSettled(options, kit.Open) })
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/variant"
+	"ledgerline/internal/daemon/background"
 	"ledgerline/internal/daemon/pagecache"
 	"ledgerline/meta"
 )
@@ -34,7 +35,7 @@ type host struct {
 
 func newHost(open variant.Open, dir string, memoryBytes int64) *host {
 	reader := pagecache.New(dir)
-	options := variant.Options{Dir: dir, MemoryBytes: memoryBytes, Reader: reader}
+	options := variant.Options{Dir: dir, MemoryBytes: memoryBytes, Reader: reader, Writer: background.Alone()}
 	return &host{open: open, options: options, reader: reader, began: time.Now()}
 }
 

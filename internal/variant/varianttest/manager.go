@@ -9,6 +9,7 @@ import (
 
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/variant"
+	"ledgerline/internal/daemon/background"
 	"ledgerline/internal/daemon/pagecache"
 	"ledgerline/internal/variant/model"
 )
@@ -74,7 +75,7 @@ func (k *manager) must(what string, err error) {
 }
 
 func (k *manager) open() {
-	store, err := k.variant.Open(variant.Options{Dir: k.dir, MemoryBytes: testMemoryBytes, Reader: k.reader})
+	store, err := k.variant.Open(variant.Options{Dir: k.dir, MemoryBytes: testMemoryBytes, Reader: k.reader, Writer: background.Alone()})
 	k.must("Open", err)
 	k.store = store
 	k.must("after Open", k.checkMarks())
