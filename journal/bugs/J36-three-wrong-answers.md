@@ -35,3 +35,11 @@ If the release takes over half a second for its own try to save, `stat` shows th
 
 The reproduction shows only the offset, which is open.
 A [later attack](../limits-attacked.md#j36-the-offset-after-an-append) found that a mount could mend it during an `fsync`, though not before.
+
+## Why a correction at `fsync` is no fix
+
+It would be unsafe. `fsync` moves no offset on any file system, so programs keep their own count across it. Linux has no compare-and-seek either: between the mount's look and its seek, another thread or a child that shares the descriptor may read or seek, and would then read the wrong bytes.
+The descriptor's number may also be closed and used again meanwhile, and the seek waits for the offset's lock, which a write that is waiting for the mount may hold.
+
+It would not be right either. The offset stays wrong from the write to the `fsync`, and for good without one. `pidfd_getfd` needs the right to trace the caller, which Yama or a PID namespace commonly denies to a user's mount.
+One program would then get different offsets on different machines. It was not built, and no other way to the offset is known.

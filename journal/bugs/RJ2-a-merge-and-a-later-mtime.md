@@ -86,3 +86,25 @@ What remains is a present mtime alone, from a client that makes no such mark. A 
 The merge must give two saves a later time, or `rsync` would miss it. So the merging mount cannot be right about both. The known test `TestAMergeKeepsAnMtimeThatTheAPISetsToNowAfterAFirstSave` shows it.
 A recent time that `touch -r` copies from another file has the mark of a write, and is replaced too. The attributes are those of a save of a write at that time, followed by a `touch -a`, and there the mtime must give way.
 Nor does a save without a list say when its time was set. For a new mount that leaves the 0.1 s before a first save, and to end that would take a list for each file that `cp -p` or `tar` makes.
+
+## The fifth fix
+
+Every save of a mount now has a list, which ends both cases between new mounts. The 777 ns and the 0.1 s are gone. It costs a second object for each new file, which was not timed.
+
+| Cheaper place for the dates | Verdict |
+|---|---|
+| The locator's `RANDOM` | It has 60 bits to spare, and in a folder those keep other users from the blob. 0.6.0 refuses a longer name. |
+| The blob | 0.6.0 checks all of it against the digest. |
+| A list only if the mtime was set | It leaves `touch -r`, which comes after the save. |
+
+The fourth fix was wrong that a save and a touch look like two saves. The locator names the version that its save replaced, so it shows whether the save was the last change.
+A present mtime that equals the ctime of a later change now stands, whichever client set it. So API clients need no mark. A first save by 0.6.0 no longer hides a later write either.
+
+Tests: `TestAMergeTellsTheAPIsTouchFromItsSecondSave`, the setters "copied" and "by the API" of `TestAMergeKeepsARecentMtimeThatWasSetAfterAnySave`, and `TestAMergeGivesNoMtimeFromBeforeItsOwnWrite`, which no longer waits before the save.
+
+## Why the rest has no fix
+
+It takes a save whose client recorded no dates. Take a recent time T from before this mount's write. A save of a write at T and then a `chmod` to the same mode leave the same attributes, version and store as a save and then a setting of T.
+T must give way in the first and stand in the second. It gives way, since an early mtime hides a write from `make`. The known test is `TestAMergeKeepsARecentMtimeThatIsSetAfterTheAPIsSave`.
+Likewise, a time that came with such a save may have been chosen before this mount's write or after it, and only that client knew.
+Our own API clients could store lists, but 0.6.0 and programs that use the protocol directly would not. The first case can also be ended only so, or by a new field in every inode, which 0.6.0's cells cannot hold.

@@ -59,3 +59,21 @@ Tests: `TestAForcedUnmountSavesNothingOfAWriterThatItHasNotWatched` and `TestAnO
 
 What remains is `umount -f -l` on a mount without a loop device, to which Linux sends the same as for an ordinary unmount. That still goes by the two watched processes, as the known test `TestALazyForcedUnmountWithoutADiskSavesNoPart` shows.
 By the code, a writer also passes for finished if it catches `SIGBUS`, unmaps and lives on before the mount looks, or if it was sent the descriptor over a socket and another has faulted after it.
+
+## Keeping both versions
+
+The choice was never only between saving and dropping. Unless Linux has announced an ordinary unmount, the mount now copies a file's saved contents to `$TMPDIR` before it saves mapped writes that no close or release has followed. It syncs the copy and logs its name.
+If the copy fails, it refuses the save and exits with an error. So neither version is lost. It costs a copy of each such file, and nothing while the mount runs.
+
+| Option | Verdict |
+|---|---|
+| Refuse each doubtful save. | Without a loop device every unmount is doubtful, so a linker's finished output would be missing after an ordinary one. |
+| Rely on the trash. | A cell need not keep one. |
+| Put the copy beside the file. | The writer may have no right to, and a vault would lock it. |
+
+Test: `TestADoubtfulSaveAtAnUnmountLosesNoSavedContents`.
+
+## Why the rest has no fix
+
+The file itself may still show the half-written pages. A writer that catches `SIGBUS` and unmaps sends the same requests, and shows the same in `/proc`, as one that has finished. So does an unseen writer at an unmount that Linux does not announce.
+Any rule gives both the same answer, which is wrong for one. All that a mount can do is keep both versions and say so.

@@ -36,6 +36,9 @@ func (m *Mount) releaseClosedFiles() (err error) {
 			err = m.errStillInUse()
 		}
 	}
+	if isForced || !m.fs.server.heardDestroy.Load() {
+		err = errors.Join(err, m.fs.keepFormerContents(open, inUse))
+	}
 	for _, h := range open {
 		if held[h] {
 			m.fs.leaveAsPart(h)

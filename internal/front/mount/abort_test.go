@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -143,4 +144,18 @@ func TestAnOrdinaryUnmountSavesTheMappingOfAWriterThatHasExited(t *testing.T) {
 	r.ok(unix.Unmount(m.dir, 0))
 	r.ok(stop())
 	r.holds(there.path("f"), "HALF")
+}
+
+func TestADoubtfulSaveAtAnUnmountLosesNoSavedContents(t *testing.T) {
+	mounttest.NeedRoot(t, "to force an unmount")
+	defer func(path string) { loopControl = path }(loopControl)
+	loopControl = os.DevNull
+	r := newRig(t)
+	t.Setenv("TMPDIR", t.TempDir())
+	r.forceAfterHeirsDeath("reaped", unix.MNT_FORCE|unix.MNT_DETACH)
+	copies := must(filepath.Glob(filepath.Join(os.TempDir(), "ledgerline-former-*")))
+	if len(copies) != 1 {
+		t.Fatalf("the mount has kept %v", copies)
+	}
+	r.holds(copies[0], "....")
 }

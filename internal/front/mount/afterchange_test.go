@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -168,6 +169,14 @@ func TestAMergeKeepsARecentMtimeThatWasSetAfterAnySave(t *testing.T) {
 		"exact": func(path string) error {
 			return os.Chtimes(path, time.Time{}, time.Now().Truncate(time.Microsecond).Add(1))
 		},
+		"copied": func(path string) error {
+			r.ok(there.write("reference", "."))
+			return os.Chtimes(path, time.Time{}, must(os.Stat(there.path("reference"))).ModTime())
+		},
+		"by the API": func(path string) error {
+			_, err := r.session.Do(r.Context(), &meta.Request{Op: meta.OpSetAttr, Path: filepath.Base(path), Set: meta.SetMtimeNow})
+			return err
+		},
 		"none": func(string) error { return nil },
 	}
 	for kind, open := range saves {
@@ -209,11 +218,10 @@ func TestAMergeGivesNoMtimeFromBeforeItsOwnWrite(t *testing.T) {
 	r := newRig(t)
 	here, there := r.mount(), r.mount()
 	for name, begin := range map[string]func(name string) (save func()){
-		"set long before a first save": func(name string) func() {
+		"set before a first save": func(name string) func() {
 			other := r.open(there.path(name))
 			must(other.WriteString("BB"))
 			r.ok(os.Chtimes(other.Name(), time.Time{}, time.Unix(1e9, 0)))
-			time.Sleep(promptSave)
 			return func() { r.ok(other.Close()) }
 		},
 		"written by a client that stores no list": func(name string) func() {
@@ -275,6 +283,33 @@ func TestAMergeKeepsTheTimeOfATouchAfterAFirstSave(t *testing.T) {
 			if after.Before(written) || touch != "touch -a" && !after.Equal(theirs) {
 				t.Errorf("%s: it was written at %v and dated %v, and is now %v", name, written, theirs, after)
 			}
+		}
+	}
+}
+
+func TestAMergeTellsTheAPIsTouchFromItsSecondSave(t *testing.T) {
+	r := newRig(t)
+	here := r.mount()
+	save := func(name string) {
+		content := must(r.store.Put(r.Context(), must(r.client.Stat(r.Context(), name)), strings.NewReader("BB"), 2))
+		must(r.session.Do(r.Context(), &meta.Request{
+			Op: meta.OpSetAttr, Path: name, Set: meta.SetContent, Size: content.Size, Digest: content.Digest, Value: content.Locator,
+		}))
+	}
+	touch := func(name string) {
+		must(r.session.Do(r.Context(), &meta.Request{Op: meta.OpSetAttr, Path: name, Set: meta.SetMtimeNow}))
+	}
+	for name, second := range map[string]func(string){"saved": save, "touched": touch} {
+		r.ok(here.write(name, ""))
+		mine := r.openWith(here.path(name), os.O_WRONLY|os.O_APPEND)
+		must(mine.WriteString("A"))
+		r.awaitAsking(here, mine)
+		save(name)
+		second(name)
+		theirs := must(r.client.Stat(r.Context(), name)).Mtime
+		r.ok(mine.Close())
+		if after := must(r.client.Stat(r.Context(), name)).Mtime; (after == theirs) != (name == "touched") {
+			t.Errorf("%s: it was dated %d, and is now %d", name, theirs, after)
 		}
 	}
 }

@@ -7,25 +7,28 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"ledgerline/meta"
 )
 
-// TestAMergeKeepsAnMtimeThatTheAPISetsToNowAfterAFirstSave is explained in journal/bugs/RJ2-a-merge-and-a-later-mtime.md.
-func TestAMergeKeepsAnMtimeThatTheAPISetsToNowAfterAFirstSave(t *testing.T) {
+// TestAMergeKeepsARecentMtimeThatIsSetAfterTheAPIsSave is explained in journal/bugs/RJ2-a-merge-and-a-later-mtime.md.
+func TestAMergeKeepsARecentMtimeThatIsSetAfterTheAPIsSave(t *testing.T) {
 	r := newRig(t)
-	here, there := r.mount(), r.mount()
-	other := r.open(there.path("f"))
+	here := r.mount()
+	r.ok(here.write("f", "...."))
+	given := time.Now().Truncate(time.Microsecond).UnixNano() - 1
 	mine := r.openWith(here.path("f"), os.O_WRONLY|os.O_APPEND)
 	must(mine.WriteString("A"))
 	r.awaitAsking(here, mine)
-	must(other.WriteString("BB"))
-	r.ok(other.Close())
-	must(r.session.Do(t.Context(), &meta.Request{Op: meta.OpSetAttr, Path: "f", Set: meta.SetMtimeNow}))
-	theirs := must(os.Stat(there.path("f"))).ModTime()
+	content := must(r.store.Put(t.Context(), must(r.client.Stat(t.Context(), "f")), strings.NewReader("BB"), 2))
+	must(r.session.Do(t.Context(), &meta.Request{
+		Op: meta.OpSetAttr, Path: "f", Set: meta.SetContent, Size: content.Size, Digest: content.Digest, Value: content.Locator,
+	}))
+	must(r.session.Do(t.Context(), &meta.Request{Op: meta.OpSetAttr, Path: "f", Set: meta.SetMtime, Mtime: given}))
 	r.ok(mine.Close())
-	if after := must(os.Stat(there.path("f"))).ModTime(); !after.Equal(theirs) {
-		t.Errorf("the merge replaced the touch's time, %v, with %v", theirs, after)
+	if after := must(r.client.Stat(t.Context(), "f")).Mtime; after != given {
+		t.Errorf("the merge replaced the given time, %d, with %d", given, after)
 	}
 }
 

@@ -126,7 +126,7 @@ func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 	d := n.draft
 	content := client.Content{Size: uint64(d.size)}
 	if !d.blank {
-		content, err = n.scratch.Put(fs.store, &attr, n.edits.HistoryAfter(fs.store, &attr, d.size, fs.datesOfSave(n), n.needsNoDates()))
+		content, err = n.scratch.Put(fs.store, &attr, n.edits.HistoryAfter(fs.store, &attr, d.size, fs.datesOfSave(n)))
 		if err != nil {
 			return err
 		}

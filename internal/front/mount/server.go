@@ -70,6 +70,8 @@ type server struct {
 	streak streak
 	// awaitsDestroy says that Linux announces an ordinary unmount, as it does for a mount on a disk, and has yet to.
 	awaitsDestroy atomic.Bool
+	// heardDestroy says that it has, which alone shows that an unmount was not forced.
+	heardDestroy atomic.Bool
 }
 
 // newServer mounts by attach, which returns the device, and answers the kernel's first request.
@@ -131,6 +133,7 @@ func (s *server) take(request []byte) (stillReads bool) {
 	s.streak.count(request)
 	if opcodeOf(request) == opDestroy {
 		s.awaitsDestroy.Store(false)
+		s.heardDestroy.Store(true)
 	}
 	switch {
 	case opcodeOf(request) == opRelease:

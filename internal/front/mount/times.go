@@ -45,8 +45,6 @@ type laterTimes struct {
 	withSave bool
 	// replacedMtime and replacedCtime are the file's from before that save.
 	replacedMtime, replacedCtime int64
-	// wasEmpty says that it had no contents then.
-	wasEmpty bool
 }
 
 // note follows a change of the attributes that the cell shows. In doubt the draft's own change
@@ -56,7 +54,6 @@ func (t *laterTimes) note(before, after *meta.Attr) {
 		t.set &^= meta.SetMtime // the merge will date the draft
 		t.withSave = t.checked == t.changes
 		t.replacedMtime, t.replacedCtime = before.Mtime, before.Ctime
-		t.wasEmpty = before.Size == 0
 	} else if t.checked == t.changes && before.Mtime != after.Mtime {
 		t.set |= meta.SetMtime
 		t.mtime = after.Mtime
@@ -117,32 +114,16 @@ func (t *laterTimes) mayBeOfSave(moment int64, file *meta.Attr, written int64) b
 	if isCells && file.Atime == file.Mtime && file.Ctime != t.replacedCtime {
 		return false // a touch gives the atime too, and a save does not
 	}
+	if isCells && contents.HasChangedSinceSave(file) {
+		return false // the last change gave the mtime, and was no save
+	}
 	if written != 0 {
 		return file.Mtime == written || isCells && (file.Mtime < written || written <= t.replacedMtime)
 	}
 	isRecent := min(t.replacedMtime, t.replacedCtime)-int64(maxSkew) <= file.Mtime && file.Mtime <= file.Ctime+int64(maxSkew)
-	// Only a client that stamps no times replaces contents without a list. Its earlier write must not hide the one at the moment.
-	mayBeUnstamped := !t.wasEmpty && file.Mtime < moment && file.Mtime%int64(time.Microsecond) != 0
-	return isCells || isRecent && (file.Mtime == asStamp(file.Mtime) || mayBeUnstamped)
-}
-
-// promptSave is how soon a save must follow the setting of its mtime, for others to take the two for one moment.
-const promptSave = 100 * time.Millisecond
-
-// needsNoDates reports whether the draft is a new file's, and others can tell its dates without a list. It needs the work lock.
-func (n *node) needsNoDates() bool {
-	d := n.draft
-	isNew := d.handle.made || slices.ContainsFunc(n.handles, func(h *handle) bool { return h.made })
-	return isNew && (d.keep&meta.SetMtime == 0 || n.clock.now()-d.decided < int64(promptSave))
-}
-
-// stampNanos end each time that a mount gives a write. So a new file needs no list of writes to show that its mtime was not set.
-const stampNanos = 777
-
-// asStamp puts a time off by less than a microsecond, if at all.
-func asStamp(moment int64) int64 {
-	const microsecond = int64(time.Microsecond)
-	return moment + (stampNanos-moment%microsecond+microsecond)%microsecond
+	// A mount that stores no list gives the time of its write, which must not hide the later one at the moment.
+	mayBeOfWrite := file.Mtime < moment && file.Mtime%int64(time.Microsecond) != 0
+	return isCells || isRecent && mayBeOfWrite
 }
 
 // maySetTimes takes nil for the certificate's user.
@@ -184,7 +165,7 @@ func isOnlyStamped(before, after *meta.Attr) bool {
 
 // stamp dates a change that this machine makes to a draft. It needs mu.
 func (n *node) stamp() int64 {
-	n.times.ctime = asStamp(max(n.clock.now(), n.times.ctime+1)) // the clock may be a little behind the cell's
+	n.times.ctime = max(n.clock.now(), n.times.ctime+1) // the clock may be a little behind the cell's
 	return n.times.ctime
 }
 

@@ -54,6 +54,12 @@ func saveOf(blobLocator string) uint64 {
 	return parts.Version
 }
 
+// HasChangedSinceSave reports whether a file's last change is known to have been no save.
+func HasChangedSinceSave(file *meta.Attr) bool {
+	save := saveOf(file.Locator)
+	return save != 0 && file.Version > save+1
+}
+
 func isBlank(file *meta.Attr) bool { return file.Size == 0 || file.Digest == meta.Digest{} }
 
 // HistoryOf returns that of what a file points at. If that is lost, all of it counts as forgotten.
@@ -153,12 +159,7 @@ func (h History) WrittenSince(base, newer client.Content) (written Extents) {
 }
 
 // HistoryAfter returns what to store with a draft of some size and dates that is to replace what a file points at.
-// That is nil for a new file that is written from start to end, since most files are saved only so, and HistoryOf needs no list for them.
-func (e *Edits) HistoryAfter(store *blob.Store, file *meta.Attr, size int64, dates Dates, isNew bool) []byte {
-	isNew = isNew && file.Size == 0
-	if e.untracked && isNew {
-		return nil
-	}
+func (e *Edits) HistoryAfter(store *blob.Store, file *meta.Attr, size int64, dates Dates) []byte {
 	if e.untracked {
 		h := wholeHistory(file.Version, size)
 		h.Dates = dates
@@ -176,9 +177,6 @@ func (e *Edits) HistoryAfter(store *blob.Store, file *meta.Attr, size int64, dat
 		// Whoever has seen a save since began finds these bytes by the size. To all others they are new, however long the file was.
 		h.add(written.Within(Extents{grown}), h.began)
 		written.Remove(grown)
-		if isNew && len(written) == 0 {
-			return nil
-		}
 	}
 	written.Add(Extent{size, int64(file.Size)}) // whatever fills that again is new
 	h.add(written, file.Version)
