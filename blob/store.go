@@ -120,7 +120,7 @@ type Store struct {
 // Put stores new contents for a file durably. The caller must point the file at
 // them with IfVersion set to file.Version, and Put them again if that fails with
 // meta.VersionMismatch: once the version has moved on, they may be collected.
-// The contents are saved once Confirm has succeeded after that.
+// It does so through Save, or else calls Confirm or Withdraw itself.
 func (s *Store) Put(ctx context.Context, file *meta.Attr, data io.ReaderAt, size int64) (client.Content, error) {
 	return s.PutWithWrites(ctx, file, data, size, nil)
 }

@@ -35,10 +35,5 @@ func (p *putter) fillEmpty(s *source, partial meta.Attr, file *meta.Attr) (*meta
 	save := writes[len(s.xattrs)]
 	save.Set |= meta.SetContent
 	save.Size, save.Digest, save.Value = content.Size, content.Digest, content.Locator
-	file, err = p.applyGuarded(s.placing, file, save)
-	p.Store.Withdraw(p.ctx, content, err)
-	if err != nil {
-		return nil, err
-	}
-	return file, p.Store.Confirm(p.ctx, file)
+	return p.save(content, func() (*meta.Attr, error) { return p.applyGuarded(s.placing, file, save) })
 }

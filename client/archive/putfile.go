@@ -427,20 +427,17 @@ func (p *putter) fill(s *source, created *meta.Reply, replaced *meta.Attr, toget
 	save.Op, save.Flags, save.Handle, save.IfVersion = meta.OpClose, meta.AndSet|s.Weight(), created.Handle, file.Version
 	save.Set |= meta.SetContent
 	save.Size, save.Digest, save.Value = content.Size, content.Digest, content.Locator
+	point := func() (*meta.Attr, error) { return p.change(save) }
 	switch {
 	case s.saysWhole, s.staysPart:
-		return p.saveWhole(s.placing, save, file.Inode, replaced)
+		return p.saveWhole(s.placing, content, save, file.Inode, replaced)
 	case together:
-		file, err = p.saveAndName(s.placing, save, file.Inode)
+		point = func() (*meta.Attr, error) { return p.saveAndName(s.placing, save, created.Attr.Inode) }
 	case s.in.inVault:
 		defer func() { s.seal = nil }()
-		file, err = p.saveAsPart(s.placing, save)
-	default:
-		file, err = p.change(save)
+		point = func() (*meta.Attr, error) { return p.saveAsPart(s.placing, save) }
 	}
-	if err == nil && isBlob(content.Locator) {
-		err = p.Store.Confirm(p.ctx, file)
-	}
+	file, err = p.save(content, point)
 	if err == nil && !together {
 		err = p.name(s.placing, file.Inode, replaced)
 	}
@@ -448,6 +445,14 @@ func (p *putter) fill(s *source, created *meta.Reply, replaced *meta.Attr, toget
 		err = p.finishSeal(s.placing, file)
 	}
 	return file, err
+}
+
+// save is blob.Store.Save. Undelete opens the store only for a blob, and another file's turn may be opening it now.
+func (p *putter) save(content client.Content, point func() (*meta.Attr, error)) (*meta.Attr, error) {
+	if !isBlob(content.Locator) {
+		return point()
+	}
+	return p.Store.Save(p.ctx, content, point)
 }
 
 // store makes a file's contents durable, and checks them.

@@ -46,13 +46,14 @@ func (p *placing) asPart() meta.Flags {
 // A hold that came between the two would freeze the file under its partial name, so for a free name they leave together. The rename
 // names the contents, and so fails if the save does. That cannot tell an empty file from an unsaved one, but no hold freezes those.
 // The rename of what stays a part names nothing, and so follows the save. That needs no more than rules 7.
-func (p *putter) saveWhole(e *placing, save *meta.Request, inode uint64, replaced *meta.Attr) (*meta.Attr, error) {
+func (p *putter) saveWhole(e *placing, content client.Content, save *meta.Request, inode uint64, replaced *meta.Attr) (*meta.Attr, error) {
 	save.Op, save.Flags = meta.OpSetAttr, meta.Abandon|e.Weight()
 	e.content = client.Content{Size: save.Size, Digest: save.Digest}
-	file, isNamed, err := p.savePart(e, save, inode, replaced == nil && save.Size > 0 && !e.staysPart)
-	if err == nil && isBlob(save.Value) {
-		err = p.Store.Confirm(p.ctx, file)
-	}
+	isNamed := false
+	file, err := p.save(content, func() (saved *meta.Attr, err error) {
+		saved, isNamed, err = p.savePart(e, save, inode, replaced == nil && save.Size > 0 && !e.staysPart)
+		return saved, err
+	})
 	if err == nil && !isNamed {
 		err = p.name(e, inode, replaced)
 	}

@@ -374,13 +374,7 @@ func (r *restoring) rewrite(file *meta.Attr) (err error) {
 	save.IfInode, save.IfVersion = file.Inode, file.Version
 	save.Set, save.Mtime = meta.SetContent|meta.SetMtime, e.Attr.Mtime
 	save.Size, save.Digest, save.Value = content.Size, content.Digest, content.Locator
-	file, err = r.change(save)
-	if isBlob(content.Locator) {
-		r.Store.Withdraw(r.ctx, content, err)
-	}
-	if err == nil && isBlob(content.Locator) {
-		err = r.Store.Confirm(r.ctx, file)
-	}
+	file, err = r.save(content, func() (*meta.Attr, error) { return r.change(save) })
 	if err == nil {
 		r.count(file)
 		r.tellExposure(e.Entry, &r.state.Attr, x)

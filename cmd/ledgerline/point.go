@@ -82,10 +82,11 @@ func pointAtCopy(in *invocation, store *blob.Store, path string, request meta.Re
 	request.Path, request.Value = path, content.Locator
 	request.IfInode, request.IfVersion = file.Inode, file.Version
 	request.Flags |= meta.Follow
-	reply, err := in.session.Do(in.ctx, &request)
-	store.Withdraw(in.ctx, content, err)
-	if err != nil {
-		return nil, err
-	}
-	return &reply.Attr, store.Confirm(in.ctx, &reply.Attr)
+	return store.Save(in.ctx, content, func() (*meta.Attr, error) {
+		reply, err := in.session.Do(in.ctx, &request)
+		if err != nil {
+			return nil, err
+		}
+		return &reply.Attr, nil
+	})
 }

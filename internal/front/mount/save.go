@@ -135,19 +135,22 @@ func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 	flag := fs.flagOfSave(n, closing)
 	sent := time.Now()
 	sentFlag := flag
-	n.whileSaving(func() {
-		reply, err = fs.point(n, &attr, content, closing, flag)
-		if flag&(meta.Whole|meta.Resume) != 0 && lacksRules8(err) {
-			sentFlag = 0
-			reply, err = fs.point(n, &attr, content, closing, sentFlag)
+	misdated := false
+	_, err = fs.store.Save(context.Background(), content, func() (_ *meta.Attr, err error) {
+		n.whileSaving(func() {
+			reply, err = fs.point(n, &attr, content, closing, flag)
+			if flag&(meta.Whole|meta.Resume) != 0 && lacksRules8(err) {
+				sentFlag = 0
+				reply, err = fs.point(n, &attr, content, closing, sentFlag)
+			}
+		})
+		n.noteSave(content, flag, sentFlag, err)
+		if err != nil {
+			return nil, err
 		}
+		misdated = !n.clock.check(sent, reply.Attr.Ctime)
+		return &reply.Attr, nil
 	})
-	fs.store.Withdraw(context.Background(), content, err)
-	n.noteSave(content, flag, sentFlag, err)
-	misdated := err == nil && !n.clock.check(sent, reply.Attr.Ctime)
-	if err == nil && !d.blank {
-		err = fs.store.Confirm(context.Background(), &reply.Attr)
-	}
 	if errors.Is(err, meta.OutcomeUnknown) {
 		n.edits.Doubt(content)
 	}
