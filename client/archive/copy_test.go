@@ -150,6 +150,7 @@ func TestAFileThatAQuotaRefusesLeavesNothing(t *testing.T) {
 		r.put("t", top)
 		r.failed(map[string]error{"t/large": meta.NoSpace})
 		r.equal(top, r.find(top, Query{}), []string{top, top + "/small"})
+		r.equal("blobs of the large file", r.shell(fmt.Sprintf("find %q -type f -size +4999c", r.where)), "")
 	}
 }
 
