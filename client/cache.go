@@ -2,10 +2,10 @@ package client
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
+	"ledgerline/internal/core/access"
 	"ledgerline/meta"
 )
 
@@ -149,7 +149,7 @@ func (c *Cache) consult(request *meta.Request, mayFill bool) (*meta.Reply, func(
 // readInto returns a function that learns of one name in a leased directory, or with "" of the next page. It needs the lock.
 func (c *Cache) readInto(d *cachedDirectory, name string) func(context.Context) bool {
 	request := meta.Request{Op: meta.OpStat, At: d.inode, Path: name, As: c.self()}
-	isSmall := d.attr.Size <= smallDirectory && permits(d.reader(), &d.attr, mayRead)
+	isSmall := d.attr.Size <= smallDirectory && access.May(*d.reader(), &d.attr, access.Read)
 	if name == "" || isSmall {
 		request.Op = meta.OpList
 		request.Path = ""
@@ -191,22 +191,4 @@ func (d *cachedDirectory) reader() *meta.User {
 		return &meta.User{}
 	}
 	return &d.caller.User
-}
-
-const (
-	mayRead   = 4
-	maySearch = 1
-)
-
-// permits is the rule of spec/SPEC.md §4.
-func permits(user *meta.User, attr *meta.Attr, rights uint32) bool {
-	switch {
-	case user.UID == 0:
-		return true
-	case user.UID == attr.UID:
-		rights <<= 6
-	case user.GID == attr.GID || slices.Contains(user.Groups, attr.GID):
-		rights <<= 3
-	}
-	return attr.Mode&rights == rights
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"ledgerline/internal/core/access"
 	"ledgerline/meta"
 )
 
@@ -50,9 +51,9 @@ func (s *cacheSearch) answer() *meta.Reply {
 		return &meta.Reply{Value: attr.Text}
 	case op == meta.OpListXattr && attr.Xattrs == 0:
 		return &meta.Reply{}
-	case op == meta.OpGetXattr && attr.Xattrs == 0 && permits(s.user, attr, mayRead):
+	case op == meta.OpGetXattr && attr.Xattrs == 0 && access.May(*s.user, attr, access.Read):
 		return &meta.Reply{Code: meta.NoAttribute}
-	case op == meta.OpList && attr == &d.attr && permits(s.user, attr, mayRead|maySearch) && !s.cache.isSpread(d):
+	case op == meta.OpList && attr == &d.attr && access.May(*s.user, attr, access.Read|access.Search) && !s.cache.isSpread(d):
 		return s.page(d)
 	}
 	return nil
@@ -126,7 +127,7 @@ func (s *cacheSearch) start(id directoryID) *cachedDirectory {
 	first := s.leased(id)
 	for d := first; d != nil && d.inode != meta.Root; {
 		d = s.leased(directoryID{d.cell, d.attr.Parent})
-		if d == nil || !s.caller.Admin && !permits(s.user, &d.attr, maySearch) {
+		if d == nil || !s.caller.Admin && !access.May(*s.user, &d.attr, access.Search) {
 			return nil
 		}
 	}
@@ -157,7 +158,7 @@ func (s *cacheSearch) leased(id directoryID) *cachedDirectory {
 
 // step returns the zero entry if it fails. The directory may be nil.
 func (s *cacheSearch) step(d *cachedDirectory, name string) cachedEntry {
-	if d == nil || !permits(s.user, &d.attr, maySearch) {
+	if d == nil || !access.May(*s.user, &d.attr, access.Search) {
 		return cachedEntry{}
 	}
 	e, known := s.entry(d, name)
@@ -167,7 +168,7 @@ func (s *cacheSearch) step(d *cachedDirectory, name string) cachedEntry {
 
 func (s *cacheSearch) entry(d *cachedDirectory, name string) (e cachedEntry, known bool) {
 	isName := name != "" && name != "." && name != ".." && len(name) <= meta.MaxName && !strings.Contains(name, "/")
-	if d == nil || !isName || s.cache.isSpread(d) || !permits(d.reader(), &d.attr, maySearch) {
+	if d == nil || !isName || s.cache.isSpread(d) || !access.May(*d.reader(), &d.attr, access.Search) {
 		return e, false
 	}
 	e, known = d.entry(name)

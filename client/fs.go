@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"ledgerline/internal/core/access"
 	"ledgerline/meta"
 )
 
@@ -119,7 +120,7 @@ func (v *treeView) checkReadable(name string, attr *meta.Attr) error {
 		return nil
 	case !errors.Is(err, meta.AccessDenied) && !errors.Is(err, meta.NotFound):
 		return err
-	case permits(new(v.client.User()), attr, mayRead):
+	case access.May(v.client.User(), attr, access.Read):
 		return nil // it has left its name since, and could be read while it had that
 	}
 	return meta.AccessDenied

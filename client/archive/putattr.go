@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ledgerline/client/walk"
+	"ledgerline/internal/core/access"
 	"ledgerline/meta"
 )
 
@@ -18,7 +19,7 @@ func (p *putter) attributes(original, made *meta.Attr) *meta.Request {
 	if p.isRoot {
 		r.Set, r.UID = r.Set|meta.SetUID, original.UID
 	}
-	if p.isRoot || user.GID == original.GID || slices.Contains(user.Groups, original.GID) {
+	if p.isRoot || access.InGroup(user, original.GID) {
 		r.Set, r.GID = r.Set|meta.SetGID, original.GID
 	}
 	if original.Type != meta.TypeSymlink {

@@ -7,6 +7,7 @@ import (
 
 	"ledgerline/client"
 	"ledgerline/client/walk"
+	"ledgerline/internal/core/access"
 	"ledgerline/meta"
 )
 
@@ -51,7 +52,7 @@ func mayInherit(heir, former *meta.Attr) bool {
 func (u *undeleter) wanted(e *placing, original *meta.Attr) meta.Attr {
 	want := *original
 	isInherited := e.in.attr.Mode&unix.S_ISGID != 0 && e.in.attr.GID == want.GID
-	if !u.isRoot && !isInherited && u.user.GID != want.GID && !slices.Contains(u.user.Groups, want.GID) {
+	if !u.isRoot && !isInherited && !access.InGroup(u.user, want.GID) {
 		want.Mode = want.Mode&^anyRight | rightsUnder(original, u.user.GID)
 	}
 	if pastOf(e.Entry) == u.closedTop {

@@ -4,14 +4,9 @@ import (
 	"slices"
 	"strings"
 
+	"ledgerline/internal/core/access"
 	"ledgerline/internal/core/voter"
 	"ledgerline/meta"
-)
-
-// The bits of one class of a mode.
-const (
-	mayRead   = 4
-	maySearch = 1
 )
 
 // trashView answers a user's read of the trash, which the executors show only to administrators (spec/SPEC.md §17).
@@ -74,11 +69,11 @@ func (v *trashView) descend(way []meta.TrashKey) {
 		case len(rest) == 0 && t.MakesOrphan() && v.isShown(t):
 			v.lastName = t
 			v.list()
-		case t.Attr.Type != meta.TypeDirectory || !v.may(maySearch, &t.Attr):
+		case t.Attr.Type != meta.TypeDirectory || !v.may(access.Search, &t.Attr):
 			v.finish(meta.AccessDenied.Reply())
 		case len(rest) > 0:
 			v.descend(rest)
-		case v.request.Name == "" && !v.may(mayRead, &t.Attr):
+		case v.request.Name == "" && !v.may(access.Read, &t.Attr):
 			v.finish(meta.AccessDenied.Reply())
 		default:
 			v.list()
@@ -86,14 +81,11 @@ func (v *trashView) descend(way []meta.TrashKey) {
 	})
 }
 
-func (v *trashView) owns(a *meta.Attr) bool { return v.user.UID == 0 || v.user.UID == a.UID }
+func (v *trashView) owns(a *meta.Attr) bool { return access.Owns(v.user, a) }
 
 // may allows an owner everything, since she could have changed the mode.
 func (v *trashView) may(bit uint32, a *meta.Attr) bool {
-	if v.user.GID == a.GID || slices.Contains(v.user.Groups, a.GID) {
-		bit <<= 3
-	}
-	return v.owns(a) || a.Mode&bit != 0
+	return v.owns(a) || access.May(v.user, a, bit)
 }
 
 func (v *trashView) hides(xattr string) bool {
@@ -172,7 +164,7 @@ func (v *trashView) censoredEnd(t meta.Trashed) meta.Trashed {
 func (v *trashView) censored(t meta.Trashed) meta.Trashed {
 	a := &t.Attr
 	a.SmallXattrs = slices.DeleteFunc(a.SmallXattrs, func(x meta.Xattr) bool { return v.hides(x.Name) })
-	if v.may(mayRead, a) {
+	if v.may(access.Read, a) {
 		return t
 	}
 	a.Locator, a.SmallXattrs = "", nil
@@ -188,8 +180,8 @@ func (v *trashView) checkXattrs(t *meta.Trashed) {
 	v.ask(v.who.encoded, meta.Request{Op: meta.OpStat, At: t.Attr.Inode}, func(live *meta.Reply) {
 		isGone := live.Code == meta.NotFound
 		switch {
-		case live.Code == meta.OK && v.may(mayRead, &live.Attr) && v.may(mayRead, &t.Attr):
-		case isGone && t.Kind == meta.Destroyed && v.may(mayRead, &t.Attr):
+		case live.Code == meta.OK && v.may(access.Read, &live.Attr) && v.may(access.Read, &t.Attr):
+		case isGone && t.Kind == meta.Destroyed && v.may(access.Read, &t.Attr):
 		case live.Code == meta.AccessDenied && v.owns(&t.Attr):
 			v.checkUnchanged(t)
 			return

@@ -1,6 +1,9 @@
 package mount
 
-import "ledgerline/meta"
+import (
+	"ledgerline/internal/core/access"
+	"ledgerline/meta"
+)
 
 // alias is for an ordinary user who mounts with a certificate that names somebody else, such as the administrator. The kernel
 // judges her by her own numbers, and would shut her out of the very files that she makes. So those are shown as hers.
@@ -15,7 +18,7 @@ func newAlias(local, certified meta.User) alias {
 		return alias{}
 	}
 	a := alias{localUID: local.UID, certifiedUID: certified.UID}
-	if !isMember(local, certified.GID) {
+	if !access.InGroup(local, certified.GID) {
 		a.localGID, a.certifiedGID = local.GID, certified.GID
 	}
 	return a

@@ -2,34 +2,25 @@ package mount
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"ledgerline/internal/core/access"
 	"ledgerline/meta"
 )
 
 // This file is about the rights of the certificate's user on a mount that is not shared, where the cell is not asked for them.
 
-func isMember(user meta.User, group uint32) bool {
-	return user.GID == group || slices.Contains(user.Groups, group)
-}
-
 // permits reports whether a user has all the rights in a mask, which is as for access(2).
+// The cell runs no file, so the kernel's rule is added here: even root runs only what somebody may.
 func permits(user meta.User, attr meta.Attr, mask uint32) bool {
-	rights := attr.Mode
-	switch {
-	case user.UID == 0:
-		return mask&unix.X_OK == 0 || attr.Type == meta.TypeDirectory || attr.Mode&0o111 != 0
-	case user.UID == attr.UID:
-		rights >>= 6
-	case isMember(user, attr.GID):
-		rights >>= 3
+	if mask&unix.X_OK != 0 && attr.Type != meta.TypeDirectory && attr.Mode&0o111 == 0 {
+		return false
 	}
-	return rights&mask == mask
+	return access.May(user, &attr, mask)
 }
 
 // vetQuestion comes before the kernel is given a node's attributes. It answers access and chdir from those alone, by
