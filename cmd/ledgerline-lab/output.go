@@ -14,21 +14,25 @@ import (
 
 // output says how a report is written.
 type output struct {
-	json bool
-	html string
+	json, brief bool
+	html        string
 }
 
 func (o *output) addFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&o.json, "json", false, "print the report as JSON, and the summary on standard error")
+	flags.BoolVar(&o.brief, "brief", false, "print the chief figures in one line, and the summary on standard error")
 	flags.StringVar(&o.html, "html", "", "also write the report, with plots, to this `file`")
 }
 
 // write writes a report, and fails if it lists a broken promise.
 func (o *output) write(r *report.Report) error {
 	var errs []error
-	if o.json {
+	switch {
+	case o.json:
 		errs = append(errs, r.WriteText(os.Stderr), json.NewEncoder(os.Stdout).Encode(r))
-	} else {
+	case o.brief:
+		errs = append(errs, r.WriteText(os.Stderr), r.WriteBrief(os.Stdout))
+	default:
 		errs = append(errs, r.WriteText(os.Stdout))
 	}
 	if o.html != "" {

@@ -27,7 +27,7 @@ type runOptions struct {
 	connections                   uint
 	rate, warmup, duration        float64
 	startAt                       time.Time
-	state, record                 string
+	state, record, profiles       string
 	sow, locators                 bool
 	share                         int
 }
@@ -59,6 +59,7 @@ A run that fails keeps its logs, and says where.`,
 	flags.BoolVar(&o.sow, "sow", false, "have the stores computed from the seed, and not filled; with --config, use a cluster that was sown")
 	flags.BoolVar(&o.locators, "locators", false, locatorsUsage)
 	flags.IntVar(&o.share, "share", 0, "use this share of a sown cluster, from 1 (default: the I of --part)")
+	flags.StringVar(&o.profiles, "profiles", "", "write each local node's processor and allocation profiles, of the 10 s after the warm-up, to this `folder`")
 	flags.StringVar(&o.record, "record", "", recordUsage)
 	root.AddCommand(command)
 }

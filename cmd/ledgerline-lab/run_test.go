@@ -71,14 +71,14 @@ func TestRunLoadsAFreshCellAndCleansUp(t *testing.T) {
 	for _, name := range []string{
 		"ops_per_s", "expiries_per_s", "read_ms", "write_ms", "worst_window_p99_ms", "refused", "unknown",
 		"error_answer_share", "checked", "violations", "ejections", "false_ejections", "restore_ms",
-		"longest_gap_ms", "expiry_late_ms_p99", "cores", "rss_mb", "bytes_per_file",
+		"longest_gap_ms", "expiry_late_ms_p99", "cores", "rss_mb", "bytes_per_file", "disk_bytes_per_op",
 	} {
 		if fields[name] == nil {
 			t.Errorf("the report lacks %s", name)
 		}
 	}
 	if r.Seed != 9 || r.Sessions != 50 || len(r.Events) == 0 || r.CheckedBy["load"] == 0 || r.CheckedBy["read_back"] == 0 ||
-		len(r.Cores.ByVariant) != 4 || len(r.BytesPerFile.ByVariant) != 4 {
+		len(r.Cores.ByVariant) != 4 || len(r.BytesPerFile.ByVariant) != 4 || len(r.DiskBytesPerOp.ByVariant) != 4 {
 		t.Errorf("the report is incomplete:\n%s", &progress)
 	}
 	if left, _ := os.ReadDir(temporary); len(left) > 0 {

@@ -167,6 +167,15 @@ func (t *trial) offer(ctx context.Context, generator *load.Generator, observer *
 			err = failure
 		}
 	})
+	if t.options.profiles != "" {
+		beside.Go(func() {
+			sleepUntil(loading, start.Add(w.Warmup.Duration()))
+			failure := meter.Profile(loading, observer, t.options.profiles)
+			if failure != nil {
+				say("some profiles are missing: %v", failure)
+			}
+		})
+	}
 	if t.options.perSecond {
 		beside.Go(func() { printSeconds(printing, generator.Recorder(), start, w.Total()) })
 	}

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"context"
 	"io"
 	"net"
 	"net/http"
@@ -42,8 +43,7 @@ func newMux(l *loop) *http.ServeMux {
 // forOwner serves only root and this process's user. A profile or a trace slows the node, which no other user may do at will.
 func forOwner(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		uid, known := localuser.Of(r)
-		if !known || uid != 0 && uid != os.Geteuid() {
+		if !isFromOwner(r) {
 			http.Error(w, "this is only for root and the node's own user, on its machine", http.StatusForbidden)
 			return
 		}
@@ -51,8 +51,24 @@ func forOwner(next http.Handler) http.Handler {
 	})
 }
 
+// ownersConn is the key of a *bool in a connection's context, which says that the owner is known to have made it.
+type ownersConn struct{}
+
+// isFromOwner asks once for each connection, since that reads the list of all the machine's sockets.
+func isFromOwner(r *http.Request) bool {
+	isOwners := r.Context().Value(ownersConn{}).(*bool)
+	if !*isOwners {
+		uid, known := localuser.Of(r)
+		*isOwners = known && (uid == 0 || uid == os.Geteuid())
+	}
+	return *isOwners
+}
+
 func serveHTTP(listener net.Listener, mux *http.ServeMux) error {
 	server := http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute}
+	server.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
+		return context.WithValue(ctx, ownersConn{}, new(bool))
+	}
 	return server.Serve(listener)
 }
 

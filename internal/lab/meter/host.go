@@ -1,7 +1,10 @@
 package meter
 
 import (
+	"os"
+
 	"github.com/prometheus/procfs"
+	"github.com/prometheus/procfs/blockdevice"
 	"golang.org/x/sys/unix"
 )
 
@@ -35,4 +38,20 @@ func (t processorTime) sharesSince(before processorTime) (withheld, idle float64
 		return 0, 0
 	}
 	return (t.withheld - before.withheld) / all, (t.idle - before.idle) / all
+}
+
+// readDisksWritten adds up whole disks. Partitions and the devices that lie on top of them have no hardware of their own.
+func readDisksWritten() (bytes uint64) {
+	files, err := blockdevice.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	disks, _ := files.ProcDiskstats() // the report then shows zero
+	for _, disk := range disks {
+		_, err = os.Stat("/sys/block/" + disk.DeviceName + "/device")
+		if err == nil {
+			bytes += 512 * disk.WriteSectors
+		}
+	}
+	return bytes
 }

@@ -32,6 +32,8 @@ type Meter struct {
 	// firstTime and lastTime are the machine's, and mostWithheld is the share of the worst sample.
 	firstTime, lastTime processorTime
 	mostWithheld        float64
+	// firstWritten and lastWritten are the bytes that the machine's disks have taken.
+	firstWritten, lastWritten uint64
 	// firstCell has the nodes that are traced.
 	firstCell atomic.Pointer[[]client.Node]
 	passages  []passage
@@ -39,7 +41,7 @@ type Meter struct {
 
 // Measure samples a service from now until ctx ends.
 func Measure(ctx context.Context, service *client.Client) *Meter {
-	m := &Meter{began: time.Now(), processes: map[int]*process{}, firstTime: readProcessorTime()}
+	m := &Meter{began: time.Now(), processes: map[int]*process{}, firstTime: readProcessorTime(), firstWritten: readDisksWritten()}
 	m.lastTime = m.firstTime
 	var tracing sync.WaitGroup
 	defer tracing.Wait()
@@ -88,6 +90,7 @@ func (m *Meter) sample(service *client.Client) {
 	}
 	m.sampleProcesses()
 	m.ended = time.Now()
+	m.lastWritten = readDisksWritten()
 	// A shorter span has too few of the kernel's ticks to give a share.
 	if t := readProcessorTime(); t.all-m.lastTime.all >= sampleEvery.Seconds()/2 {
 		withheld, _ := t.sharesSince(m.lastTime)
@@ -122,7 +125,7 @@ func (m *Meter) takeStatus(at time.Time, status *client.Status) {
 	m.firstCell.Store(&status.Cells[0].Nodes)
 }
 
-// Report puts the measurements into r, whose Files must be set. It reads the
+// Report puts the measurements into r, whose Files and OpsPerS must be set. It reads the
 // sizes of the nodes' folders as they are now.
 func (m *Meter) Report(r *report.Report) {
 	if span := m.last.at.Sub(m.first.at).Seconds(); span > 0 {
@@ -131,10 +134,15 @@ func (m *Meter) Report(r *report.Report) {
 	} else {
 		r.Warnings = append(r.Warnings, "the status could not be read twice, so the expiries are unknown")
 	}
+	seconds := m.ended.Sub(m.began).Seconds()
 	for _, p := range m.processes {
-		r.Cores.Add(p.kind, p.variant, p.busy.Seconds()/m.ended.Sub(m.began).Seconds())
+		r.Cores.Add(p.kind, p.variant, p.busy.Seconds()/seconds)
+		if p.kind != report.Generator {
+			r.DiskBytesPerOp.Add(p.kind, p.variant, float64(p.wrote)/max(1, r.OpsPerS*seconds))
+		}
 	}
 	r.Host.Withheld, r.Host.Idle = m.lastTime.sharesSince(m.firstTime)
+	r.Host.DiskBytesPerOp = (float64(m.lastWritten) - float64(m.firstWritten)) / max(1, r.OpsPerS*seconds)
 	r.Host.MostWithheld = m.mostWithheld
 	r.ReadStages, r.WriteStages = stagesOf(m.passages, true), stagesOf(m.passages, false)
 	r.RSSMegabytes = m.peakRSS

@@ -20,6 +20,8 @@ type process struct {
 	kind, variant string
 	// before is its processor time when the span began, and busy what it has used since.
 	before, busy time.Duration
+	// wroteBefore and wrote are the same for the bytes that it has sent to a disk.
+	wroteBefore, wrote int64
 }
 
 func (m *Meter) sampleProcesses() {
@@ -33,15 +35,18 @@ func (m *Meter) sampleProcesses() {
 		}
 		seen[pid] = true
 		used := time.Duration(stat.CPUTime() * float64(time.Second))
+		written := readWritten(pid)
 		p := m.processes[pid]
 		if p == nil {
 			p = &process{kind: kind, variant: variant}
 			if started, err := stat.StartTime(); m.ended.IsZero() || err != nil || started < float64(m.began.Unix()-1) {
 				p.before = used
+				p.wroteBefore = written
 			}
 			m.processes[pid] = p
 		}
 		p.busy = used - p.before
+		p.wrote = max(p.wrote, written-p.wroteBefore)
 		rss.Add(kind, variant, float64(stat.ResidentMemory())/(1<<20))
 		return stat.PPID
 	}
@@ -68,6 +73,17 @@ func readStat(pid int) (procfs.ProcStat, error) {
 		return procfs.ProcStat{}, err
 	}
 	return proc.Stat()
+}
+
+// readWritten counts whole pages, mapped and direct writes too, but not what was deleted before it left the cache.
+// It is 0 for a process that has ended, or that the lab may not look into.
+func readWritten(pid int) int64 {
+	proc, err := procfs.NewProc(pid)
+	if err != nil {
+		return 0
+	}
+	counts, _ := proc.IO()
+	return int64(counts.WriteBytes) - counts.CancelledWriteBytes
 }
 
 // bytesPerFile divides the disk that the nodes use by the files. Its figure for

@@ -69,9 +69,11 @@ func fetchTrace(ctx context.Context, address string) (events []trace.Event) {
 		return nil
 	}
 	defer response.Body.Close()
-	if gob.NewDecoder(io.LimitReader(response.Body, maxTraceBytes)).Decode(&events) != nil {
+	body := io.LimitReader(response.Body, maxTraceBytes)
+	if gob.NewDecoder(body).Decode(&events) != nil {
 		return nil
 	}
+	_, _ = io.Copy(io.Discard, body) // so that the connection is kept
 	return events
 }
 

@@ -34,6 +34,7 @@ func Merge(parts []*Report) (*Report, error) {
 	// The first part divided the whole service's bytes by its own files.
 	m.BytesPerFile = first.BytesPerFile.times(float64(first.Files) / float64(max(m.Files, 1)))
 	m.summarize()
+	m.DiskBytesPerOp = first.DiskBytesPerOp.times(first.OpsPerS / max(m.OpsPerS, 1))
 	m.Timeline = nil
 	return m, nil
 }

@@ -62,6 +62,8 @@ type Report struct {
 	Cores        Usage `json:"cores"`
 	RSSMegabytes Usage `json:"rss_mb"`
 	BytesPerFile Usage `json:"bytes_per_file"`
+	// DiskBytesPerOp is what the nodes wrote to their disks, for each answered operation.
+	DiskBytesPerOp Usage `json:"disk_bytes_per_op"`
 
 	Host Host `json:"host"`
 	// The stages divide the wait from a request's leaving its gateway until its majority.
@@ -88,12 +90,14 @@ type Window struct {
 	From int     `json:"from_s"`
 }
 
-// Host holds shares of the time of the processors on which the lab may run.
+// Host holds shares of the time of the processors on which the lab may run, and what its disks took.
 type Host struct {
 	Idle float64 `json:"idle_share"`
 	// Withheld was given to others by a virtual machine's host. MostWithheld is that of the worst second.
 	Withheld     float64 `json:"withheld_share"`
 	MostWithheld float64 `json:"worst_second_withheld_share"`
+	// DiskBytesPerOp is by the devices' own count, and so includes the file system's bytes and other programs'.
+	DiskBytesPerOp float64 `json:"disk_bytes_per_op"`
 }
 
 // Stage is one stretch of a request's way.

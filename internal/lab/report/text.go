@@ -30,6 +30,7 @@ func (r *Report) Summary() []Row {
 		{"processors", fmt.Sprintf("%.0f%% idle; the host withheld %.1f%%, and %.1f%% in the worst second", 100*r.Host.Idle, 100*r.Host.Withheld, 100*r.Host.MostWithheld)},
 		{"memory in MB", r.RSSMegabytes.format("%.0f")},
 		{"bytes a file", r.BytesPerFile.format("%.0f")},
+		{"bytes written an operation", fmt.Sprintf("%s; the devices took %.0f", r.DiskBytesPerOp.format("%.0f"), r.Host.DiskBytesPerOp)},
 		{"checked", fmt.Sprintf("%d replies (%s)", r.Checked, list(r.CheckedBy, "%d"))},
 	}
 	rows = append(rows, r.stageRows("reads", r.ReadStages, r.Read)...)
@@ -65,6 +66,16 @@ func (r *Report) WriteText(w io.Writer) error {
 		fmt.Fprintf(columns, "%s\t%s\n", row.Label, row.Value)
 	}
 	return columns.Flush()
+}
+
+// WriteBrief writes the figures by which runs are compared, in one line.
+func (r *Report) WriteBrief(w io.Writer) error {
+	_, err := fmt.Fprintf(w, "%s %.0f/s: worst read %.0f at %d s, write %.0f at %d s; p50 %.1f %.1f; p99 %.0f %.0f; refused %d unknown %d violations %d false %d restore %.0f; "+
+		"cores %s; bytes %s, device %.0f; MB %.0f; withheld %.1f%%\n",
+		r.Name, r.OpsPerS, r.WorstRead.P99, r.WorstRead.From, r.WorstWrite.P99, r.WorstWrite.From, r.Read.P50, r.Write.P50, r.Read.P99, r.Write.P99,
+		r.Refused, r.Unknown, len(r.Violations), r.FalseEjections, r.RestoreMillis,
+		r.Cores.format("%.1f"), r.DiskBytesPerOp.format("%.0f"), r.Host.DiskBytesPerOp, r.RSSMegabytes.Total, 100*r.Host.Withheld)
+	return err
 }
 
 func (p Percentiles) String() string {
