@@ -8,6 +8,7 @@ import (
 
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/variant"
+	"ledgerline/internal/daemon/background"
 	"ledgerline/internal/daemon/pagecache"
 	"ledgerline/meta"
 )
@@ -77,7 +78,7 @@ func (m moment) compare(t *testing.T, after int) {
 // Scans remember long runs of deletions, which the conformance suite seldom makes. Views of all ages must still see each name that comes among them.
 func TestListingAmongManyDeletions(t *testing.T) {
 	dir := t.TempDir()
-	tables, err := Open(variant.Options{Dir: dir, MemoryBytes: 16 << 20, Reader: pagecache.New(dir)})
+	tables, err := Open(variant.Options{Dir: dir, MemoryBytes: 16 << 20, Reader: pagecache.New(dir), Writer: background.Alone()})
 	check(t, err)
 	machine, err := tables.Start(0, 0)
 	check(t, err)

@@ -9,6 +9,7 @@ import (
 
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/variant"
+	"ledgerline/internal/daemon/background"
 	"ledgerline/internal/daemon/pagecache"
 	"ledgerline/internal/variant/isam/live"
 	"ledgerline/internal/variant/isam/store"
@@ -59,7 +60,7 @@ func (r *rig) open() {
 		tables = r.live
 	}
 	r.reader = &countingReader{Reader: pagecache.New(r.dir)}
-	paged, err := store.Open(variant.Options{Dir: r.dir, MemoryBytes: rigMemoryBytes, Reader: r.reader}, store.Schema{})
+	paged, err := store.Open(variant.Options{Dir: r.dir, MemoryBytes: rigMemoryBytes, Reader: r.reader, Writer: background.Alone()}, store.Schema{})
 	check(r.t, err)
 	r.start(paged, tables)
 }

@@ -9,13 +9,14 @@ import (
 
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/variant"
+	"ledgerline/internal/daemon/background"
 	"ledgerline/internal/daemon/pagecache"
 )
 
 // BenchmarkAppend gives the whole process's processor time for a small batch, since much of it may be another thread's.
 func BenchmarkAppend(b *testing.B) {
 	dir := b.TempDir()
-	tables, err := Open(variant.Options{Dir: dir, MemoryBytes: 1 << 30, Reader: pagecache.New(dir)}, testSchema)
+	tables, err := Open(variant.Options{Dir: dir, MemoryBytes: 1 << 30, Reader: pagecache.New(dir), Writer: background.Alone()}, testSchema)
 	if err != nil {
 		b.Fatal(err)
 	}

@@ -5,6 +5,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+
+	"ledgerline/internal/core/variant"
 )
 
 // folder makes every change to the store's files, so that a test can tell which of them were synced.
@@ -23,12 +25,8 @@ type file interface {
 	Stat() (os.FileInfo, error)
 	Truncate(size int64) error
 	Sync() error
-	// writeBack waits for some bytes to reach the disk, and makes nothing durable. A sync of
-	// tens of megabytes at once would hold up the small ones of every process on the machine.
-	writeBack(offset int64, length int) error
+	Fd() uintptr
 }
-
-type diskFile struct{ *os.File }
 
 // diskFolder is the path of a real folder.
 type diskFolder string
@@ -36,8 +34,7 @@ type diskFolder string
 func (d diskFolder) path(name string) string { return filepath.Join(string(d), name) }
 
 func (d diskFolder) open(name string) (file, error) {
-	opened, err := os.OpenFile(d.path(name), os.O_RDWR|os.O_CREATE, 0o600)
-	return diskFile{opened}, err
+	return os.OpenFile(d.path(name), os.O_RDWR|os.O_CREATE, 0o600)
 }
 
 func (d diskFolder) rename(from, to string) error { return os.Rename(d.path(from), d.path(to)) }
@@ -49,3 +46,40 @@ func (d diskFolder) sync() error {
 	}
 	return errors.Join(opened.Sync(), opened.Close())
 }
+
+// sharedFolder has another's writes and syncs take their turns on a device that others use too.
+type sharedFolder struct {
+	folder
+	device variant.Writer
+}
+
+func (s sharedFolder) open(name string) (file, error) {
+	opened, err := s.folder.open(name)
+	return sharedFile{opened, s.device}, err
+}
+
+// rename frees the blocks of the file that it replaces.
+func (s sharedFolder) rename(from, to string) error {
+	return s.device.InTurn(func() error { return s.folder.rename(from, to) })
+}
+
+func (s sharedFolder) sync() error { return s.device.InTurn(s.folder.sync) }
+
+type sharedFile struct {
+	file
+	device variant.Writer
+}
+
+func (s sharedFile) WriteAt(data []byte, offset int64) (int, error) {
+	err := s.device.WriteAt(s.file, data, offset)
+	if err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
+
+func (s sharedFile) Truncate(size int64) error {
+	return s.device.InTurn(func() error { return s.file.Truncate(size) })
+}
+
+func (s sharedFile) Sync() error { return s.device.InTurn(s.file.Sync) }

@@ -93,7 +93,6 @@ func (p *pageFile) read(reads []variant.Read) error {
 
 // write finds room for new areas, whose bytes follow each other in image.
 func (p *pageFile) write(image []byte, areas ...*area) error {
-	const mostBytesInFlight = 512 << 10
 	whole := area{extents: p.space.take(extentsFor(len(image) / blockBytes))}
 	block := 0
 	for _, a := range areas {
@@ -102,9 +101,8 @@ func (p *pageFile) write(image []byte, areas ...*area) error {
 		block += a.blocks
 	}
 	for done := 0; done < len(image); {
-		offset, length := whole.stretch(done/blockBytes, min(len(image)-done, mostBytesInFlight))
+		offset, length := whole.stretch(done/blockBytes, len(image)-done)
 		err := p.written.writeAt(image[done:done+length], offset)
-		err = errors.Join(err, p.writing.writeBack(offset, length))
 		if err != nil {
 			return err
 		}

@@ -34,6 +34,8 @@ type order struct {
 func (p *pending) rowCount() int { return len(p.fresh.offsets) + len(p.settled.offsets) }
 func (p *pending) rowBytes() int { return len(p.log) - p.hiddenBytes }
 
+func (p *pending) unsavedBytes() int { return len(p.log) - p.savedBytes }
+
 func (p *pending) memoryBytes() int {
 	return cap(p.log) + p.fresh.memoryBytes() + p.settled.memoryBytes() + 8*len(p.sieve)
 }
@@ -236,20 +238,27 @@ func (p *pending) change(offset uint32) record.Batch {
 	return p.log[offset : len(p.log)-len(rest)]
 }
 
-// compact gives p a log without hidden changes, and with room for so many more bytes at least.
+// compact gives p a log without hidden changes, and with room for so many more bytes at least. The saved rows stay in front.
 func (p *pending) compact(roomBytes int) {
 	p.settle()
-	log := make(record.Batch, 0, 2*p.rowBytes()+roomBytes)
+	log := make(record.Batch, 0, p.rowBytes()*3/2+roomBytes)
 	offsets := make([]uint32, p.rowCount())
-	for rank, offset := range p.settled.offsets {
-		p.warmAhead(p.settled.offsets[rank:])
-		offsets[rank] = uint32(len(log))
-		log = append(log, p.change(offset)...)
+	move := func(saved bool) {
+		for rank, offset := range p.settled.offsets {
+			if saved == (int(offset) < p.savedBytes) {
+				p.warmAhead(p.settled.offsets[rank:])
+				offsets[rank] = uint32(len(log))
+				log = append(log, p.change(offset)...)
+			}
+		}
 	}
+	move(true)
+	savedBytes := len(log)
+	move(false)
 	p.log = log
 	p.settled.offsets = offsets
 	p.hiddenBytes = 0
-	p.savedBytes = 0
+	p.savedBytes = savedBytes
 	p.compactions++
 }
 

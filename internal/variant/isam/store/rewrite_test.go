@@ -15,7 +15,7 @@ func TestPassIsAskedForExactlyWhenItHasWork(t *testing.T) {
 		"short memory":   func(batch *record.Batch, n int) { batch.Put(fmt.Appendf(nil, "%c%05d", 'a'+n%26, n), value) },
 	} {
 		t.Run(reason, func(t *testing.T) {
-			tables := &Tables{schema: testSchema, pendingBytes: 512 << 10, sectionBytes: 32 << 10}
+			tables := &Tables{schema: testSchema, memoryBytes: 2 << 20, sectionBytes: 32 << 10}
 			sections := newLayout()
 			for n, hasWork := 0, false; !hasWork; n++ {
 				if n > mostDeletions {
@@ -23,8 +23,8 @@ func TestPassIsAskedForExactlyWhenItHasWork(t *testing.T) {
 				}
 				var batch record.Batch
 				change(&batch, n)
-				sections = tables.add(sections, batch)
-				hasWork = len(tables.choose(sections, false)) > 0
+				sections = tables.add(sections, batch, moment{})
+				hasWork = len(tables.chooseRewrites(sections, moment{})) > 0
 				if tables.needsPass(sections) != hasWork {
 					t.Fatalf("after %d changes a pass has work: %v, but needsPass says otherwise", n+1, hasWork)
 				}

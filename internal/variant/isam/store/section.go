@@ -19,6 +19,8 @@ type section struct {
 	copies []*area
 	// spilledBytes is what has been written as overflow since primary was.
 	spilledBytes int
+	// No pending row came before fillingSince, and no unsaved one before unsavedSince. Each means nothing while there is no such row.
+	fillingSince, unsavedSince moment
 }
 
 // areas begins with primary and overflow, which may be nil.
@@ -40,8 +42,8 @@ func (l layout) find(key []byte) int {
 	return sort.Search(len(l), func(i int) bool { return bytes.Compare(l[i].low, key) > 0 }) - 1
 }
 
-// add puts a sorted batch into a layout that is not yet published.
-func (t *Tables) add(l layout, changes record.Batch) layout {
+// add puts a sorted batch, which came no earlier than a moment, into a layout that is not yet published.
+func (t *Tables) add(l layout, changes record.Batch, came moment) layout {
 	for len(changes) > 0 {
 		first, _, _ := changes.Next()
 		i := l.find(first.Key)
@@ -54,10 +56,21 @@ func (t *Tables) add(l layout, changes record.Batch) layout {
 			i++
 			l = slices.Insert(l, i, section{low: slices.Clone(first.Key)})
 		}
+		l[i].expect(came)
 		t.addTo(&l[i], changes[:length])
 		changes = changes[length:]
 	}
 	return l
+}
+
+// expect notes the age of rows that are about to be added.
+func (s *section) expect(came moment) {
+	if len(s.pending.log) == 0 {
+		s.fillingSince = came
+	}
+	if s.pending.unsavedBytes() == 0 || came.compare(s.unsavedSince) < 0 {
+		s.unsavedSince = came
+	}
 }
 
 // addTo makes no sieve for the tables that are seldom asked for a missing row.
@@ -87,6 +100,13 @@ func bytesBelow(changes record.Batch, end []byte) int {
 		rest = after
 	}
 	return len(changes)
+}
+
+func (l layout) storedBytes() (total int) {
+	for i := range l {
+		total += l[i].primary.bytes()
+	}
+	return total
 }
 
 func (l layout) pendingBytes() (total int) {

@@ -11,12 +11,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/variant"
@@ -72,10 +74,14 @@ func (s *Schema) formOf(of *section) form {
 type Tables struct {
 	schema Schema
 	secret secret
-	// pendingBytes is the memory for pending rows, and sectionBytes the usual size of a primary area.
-	pendingBytes int
+	// memoryBytes is the whole process's, and sectionBytes the usual size of a primary area.
+	memoryBytes  int
 	sectionBytes int
+	// phase keeps copies of the store from writing the same section at the same time.
+	phase  float64
+	opened time.Time
 
+	device    variant.Writer
 	folder    folder
 	onDisk    *savedCatalog
 	file      *pageFile
@@ -84,17 +90,22 @@ type Tables struct {
 	nextArea  atomic.Uint64
 	residence allowances
 
-	// writing is held for a whole save or pass of rewrites, and is taken before mu.
-	writing sync.Mutex
+	// writing is held for whole passes and commits, and guards the fields after it. It is taken before mu.
+	writing     sync.Mutex
+	writers     [rewriters]writer
+	uncommitted uncommitted
 
 	// mu is held to publish a layout, and guards the fields after it.
 	mu      sync.Mutex
 	edition atomic.Pointer[edition]
-	// applied is the last checkpoint that edition has all of, and unsaved says that rows have come since the last save began.
-	applied uint64
-	unsaved bool
-	// durable is the marks of the catalog on disk.
-	durable marks
+	// applied is the last checkpoint that edition has all of, and appendedBytes counts the changes since Open.
+	applied       uint64
+	appendedBytes int64
+	// durable is the marks of the catalog on disk, which has all that came before durableAt. They change with writing held too.
+	durable   marks
+	durableAt moment
+	// waiters counts the calls that are waiting for the disk.
+	waiters int
 	failure error
 	// room is signalled when pending rows have been written, or the store has failed.
 	room *sync.Cond
@@ -110,6 +121,9 @@ func Open(options variant.Options, schema Schema) (*Tables, error) {
 }
 
 func openIn(f folder, options variant.Options, schema Schema) (*Tables, error) {
+	f = sharedFolder{f, options.Writer}
+	options.Writer.Press(1)
+	defer options.Writer.Press(0)
 	onDisk := &savedCatalog{dir: options.Dir}
 	c, err := findCatalog(f, onDisk)
 	if err != nil {
@@ -123,8 +137,11 @@ func openIn(f folder, options variant.Options, schema Schema) (*Tables, error) {
 	t := &Tables{
 		schema:       schema,
 		secret:       c.secret,
-		pendingBytes: min(memoryBytes/5, 448<<20),
+		memoryBytes:  memoryBytes,
 		sectionBytes: min(memoryBytes/512, 4<<20),
+		phase:        options.Phase,
+		opened:       time.Now(),
+		device:       options.Writer,
 		folder:       f,
 		onDisk:       onDisk,
 		file:         pages,
@@ -132,6 +149,7 @@ func openIn(f folder, options variant.Options, schema Schema) (*Tables, error) {
 		residence:    allowances{left: slices.Clone(schema.Resident)},
 		applied:      c.marks.oldest,
 		durable:      c.marks,
+		durableAt:    moment{checkpoint: c.marks.oldest},
 		toRewrite:    make(chan struct{}, 1),
 		stop:         make(chan struct{}),
 	}
@@ -143,8 +161,7 @@ func openIn(f folder, options variant.Options, schema Schema) (*Tables, error) {
 	if err != nil {
 		return nil, errors.Join(err, t.file.close())
 	}
-	t.running.Go(t.rewriteUntilStopped)
-	t.running.Go(t.saveUntilStopped)
+	t.running.Go(t.writeUntilStopped)
 	wake(t.toRewrite)
 	return t, nil
 }
@@ -187,18 +204,19 @@ func (t *Tables) Append(checkpoint uint64, changes record.Batch) error {
 	t.fail(t.checkFiles())
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for t.failure == nil && t.layout().pendingBytes() > t.pendingBytes {
+	for t.failure == nil && t.isFull(t.layout()) {
 		t.room.Wait()
 	}
 	if len(changes) > 0 {
-		next := t.add(slices.Clone(t.layout()), changes)
-		t.unsaved = true
+		next := t.add(slices.Clone(t.layout()), changes, t.now())
+		t.appendedBytes += int64(len(changes))
 		t.publish(next)
 		if t.needsPass(next) {
 			wake(t.toRewrite)
 		}
 	}
 	t.applied = max(t.applied, checkpoint)
+	t.press()
 	return t.failure
 }
 
@@ -218,17 +236,24 @@ func (t *Tables) Marks() (oldest, newest uint64) {
 
 // Flush makes all that was appended durable.
 func (t *Tables) Flush() error {
-	t.alone(t.save)
+	t.countWaiter(+1)
+	defer t.countWaiter(-1)
+	t.alone(func() error {
+		_, now := t.snapshot()
+		err := t.save(now, math.MaxInt)
+		if err != nil {
+			return err
+		}
+		return t.commit()
+	})
 	return t.err()
 }
 
-// alone makes a save or a pass, unless one has failed: nothing is known of the disk after that.
-func (t *Tables) alone(write func() error) {
-	t.writing.Lock()
-	defer t.writing.Unlock()
-	if t.err() == nil {
-		t.fail(write())
-	}
+func (t *Tables) countWaiter(change int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.waiters += change
+	t.press()
 }
 
 // fail ignores nil.
@@ -261,14 +286,13 @@ func (t *Tables) Scan(start, end []byte, yield func(key, value []byte) bool) err
 	return pages.err
 }
 
-// Close writes the pending rows to their pages, so that the next Open has none to load.
+// Close flushes. It first writes pending rows to their pages wherever that is cheap, so that the next Open has fewer to load.
 func (t *Tables) Close() error {
+	t.countWaiter(+1)
+	defer t.countWaiter(-1)
 	close(t.stop)
 	t.running.Wait()
-	var writers [rewriters]writer
-	for t.err() == nil && t.layout().pendingBytes() > 0 {
-		t.fail(t.rewriteSome(&writers, true))
-	}
+	t.alone(t.rewriteCheap)
 	return errors.Join(t.Flush(), t.file.close())
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/variant"
+	"ledgerline/internal/daemon/background"
 	"ledgerline/internal/daemon/pagecache"
 )
 
@@ -35,7 +36,7 @@ func check(t *testing.T, err error) {
 
 func options(t *testing.T, dir string) variant.Options {
 	reader := pagecache.New(dir)
-	return variant.Options{Dir: dir, MemoryBytes: testMemoryBytes, Reader: reader}
+	return variant.Options{Dir: dir, MemoryBytes: testMemoryBytes, Reader: reader, Writer: background.Alone()}
 }
 
 // history returns the batches of checkpoints 1 and on. The first is large, so that later ones spill.
