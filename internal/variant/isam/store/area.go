@@ -19,6 +19,8 @@ type area struct {
 	extents []extent
 	// skippedBlocks is where it begins in the first extent. Only copies share extents.
 	skippedBlocks int
+	// tier is 0, or an overflow's position in its section from 1, which never changes.
+	tier int
 
 	form
 	outline

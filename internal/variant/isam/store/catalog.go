@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"ledgerline/internal/core/variant"
 )
@@ -17,6 +18,8 @@ const (
 	// catalogFormat begins the catalog, and is the version of all the store's files. In every
 	// version the catalog ends with its checksum, so that damage is not taken for another format.
 	catalogFormat = "Ledgerline paged tables 3\n"
+	// tieredFormat differs only in counting each section's overflows. It is written once some section has more than one.
+	tieredFormat = "Ledgerline paged tables 4\n"
 )
 
 // catalog says which areas make up the tables. It is replaced whole.
@@ -29,6 +32,10 @@ type catalog struct {
 
 func (c *catalog) encode() []byte {
 	out := []byte(catalogFormat)
+	tiered := slices.ContainsFunc(c.sections, func(s section) bool { return s.tiers > 1 })
+	if tiered {
+		out = []byte(tieredFormat)
+	}
 	put := func(numbers ...uint64) {
 		for _, number := range numbers {
 			out = binary.AppendUvarint(out, number)
@@ -39,7 +46,12 @@ func (c *catalog) encode() []byte {
 		put(uint64(s.spilledBytes), uint64(len(s.low)))
 		out = append(out, s.low...)
 		put(uint64(len(s.copies)))
-		for _, a := range s.areas() {
+		overflows := s.overflows[:1]
+		if tiered {
+			overflows = s.overflows[:s.tiers]
+			put(uint64(s.tiers))
+		}
+		for _, a := range slices.Concat([]*area{s.primary}, overflows, s.copies) {
 			if a == nil {
 				put(0)
 				continue
@@ -59,8 +71,9 @@ func decodeCatalog(encoded []byte) (*catalog, error) {
 	if end < 0 || binary.LittleEndian.Uint32(encoded[end:]) != crc32.Checksum(encoded[:end], castagnoli) {
 		return nil, fmt.Errorf("%w: the catalog fails its checksum", variant.ErrCorrupt)
 	}
-	rest, known := bytes.CutPrefix(encoded[:end], []byte(catalogFormat))
-	if !known {
+	rest, plain := bytes.CutPrefix(encoded[:end], []byte(catalogFormat))
+	rest, tiered := bytes.CutPrefix(rest, []byte(tieredFormat))
+	if plain == tiered {
 		return nil, fmt.Errorf("%w: the catalog begins with %.26q", variant.ErrForeignFormat, encoded)
 	}
 	next := func() uint64 {
@@ -87,8 +100,17 @@ func decodeCatalog(encoded []byte) (*catalog, error) {
 		s.low = bytes.Clone(rest[:lowBytes])
 		rest = rest[lowBytes:]
 		s.copies = make([]*area, next())
+		overflows := uint64(1)
+		if tiered {
+			overflows = next()
+		}
 		s.primary = nextArea()
-		s.overflow = nextArea()
+		for range overflows {
+			overflow := nextArea()
+			if overflow != nil {
+				s.pile(overflow)
+			}
+		}
 		for i := range s.copies {
 			s.copies[i] = nextArea()
 		}

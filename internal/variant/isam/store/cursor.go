@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"slices"
 
 	"ledgerline/internal/variant/isam/warm"
 )
@@ -27,8 +28,8 @@ type Cursor struct {
 	// stalled says that the pager refused a page, which ends the visit.
 	stalled bool
 
-	// lanes are the two orders of the section's pending rows, its overflow and its primary area.
-	lanes [4]lane
+	// lanes are the two orders of the section's pending rows, and then the areas that are searched.
+	lanes []lane
 	// leader, unless nil, is the lane of the present row. Its rows below rival are the cursor's next, and all are if that is nil.
 	leader *lane
 	rival  []byte
@@ -66,8 +67,23 @@ func (c *Cursor) Stalled() bool { return c.stalled }
 
 // Close lets go of the layout, which would keep all its rows and outlines in memory. The cursor may be opened again.
 func (c *Cursor) Close() {
-	if c.pager != nil {
-		*c = Cursor{lanes: [4]lane{2: {key: c.lanes[2].key}, 3: {key: c.lanes[3].key}}, unpacker: c.unpacker}
+	if c.pager == nil {
+		return
+	}
+	c.clearLanes()
+	*c = Cursor{lanes: c.lanes, unpacker: c.unpacker}
+}
+
+// pendingLanes point into the pending rows, where the others spell their keys in buffers of their own.
+const pendingLanes = 2
+
+func (c *Cursor) clearLanes() {
+	for i := range c.lanes {
+		key := c.lanes[i].key
+		c.lanes[i] = lane{}
+		if i >= pendingLanes {
+			c.lanes[i].key = key
+		}
 	}
 }
 
@@ -75,11 +91,18 @@ func (c *Cursor) enter(start []byte) {
 	s := &c.sections[0]
 	c.leader = nil
 	s.warmRange(start)
+	count := pendingLanes + s.tiers + 1
+	if count < len(c.lanes) {
+		c.clearLanes()
+	}
+	c.lanes = slices.Grow(c.lanes, max(count-len(c.lanes), 0))[:count]
 	for i, o := range s.pending.orders() {
 		c.lanes[i].offsets = s.pending.between(o, start, c.end)
 	}
-	c.seek(&c.lanes[2], s.overflow, start)
-	c.seek(&c.lanes[3], s.primary, start)
+	for i, a := range s.overflows[:s.tiers] {
+		c.seek(&c.lanes[count-2-i], a, start)
+	}
+	c.seek(&c.lanes[count-1], s.primary, start)
 	c.step(&c.lanes[0])
 	c.step(&c.lanes[1])
 }
@@ -95,7 +118,7 @@ func (a *area) pagesOf(start, end []byte, rows int) (first, last, blocks int) {
 
 // shareOf returns about how many of some rows of the section are in one of its areas.
 func (s *section) shareOf(a *area, rows int) int {
-	if a == s.overflow {
+	if a != s.primary {
 		// It seldom has more.
 		return rows / 4
 	}
@@ -228,22 +251,19 @@ func (c *Cursor) elect() {
 
 func (c *Cursor) beyond(key []byte) bool { return c.end != nil && bytes.Compare(key, c.end) >= 0 }
 
-// sweep is the pager of a long visit. It always reads the disk, and keeps only the latest run of two areas.
+// sweep is the pager of a long visit. It always reads the disk, and keeps only the latest run of each tier.
 type sweep struct {
-	file *pageFile
-	// runs has the most recently used first.
-	runs [2]run
-	err  error
+	file    *pageFile
+	runs    [1 + mostOverflows]run
+	hasRead bool
+	err     error
 }
 
 // sweepBlocks is the most that a sweep reads at once.
 const sweepBlocks = 256
 
 func (s *sweep) page(a *area, page, last, blocks int) []byte {
-	if s.runs[0].area != a {
-		s.runs = [2]run{s.runs[1], s.runs[0]}
-	}
-	r := &s.runs[0]
+	r := &s.runs[a.tier]
 	if s.err == nil && (r.area != a || page < r.first || page > r.last) {
 		s.err = s.refill(r, a, page, last, blocks)
 	}
@@ -256,6 +276,7 @@ func (s *sweep) page(a *area, page, last, blocks int) []byte {
 }
 
 func (s *sweep) refill(r *run, a *area, page, last, blocks int) error {
+	s.hasRead = true
 	buffer := r.buffer[:cap(r.buffer)]
 	blocks = min(max(blocks, 2*len(buffer)/blockBytes), sweepBlocks)
 	*r = a.runFrom(page, last, blocks)

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -37,9 +38,7 @@ func (t *Tables) loadAreas(sections layout) error {
 	var used []extent
 	for i := range sections {
 		for _, a := range sections[i].areas() {
-			if a != nil {
-				used = append(used, a.extents...)
-			}
+			used = append(used, a.extents...)
 		}
 	}
 	t.file.space.occupy(used)
@@ -60,9 +59,6 @@ type loader struct {
 
 func (l *loader) load(s *section) error {
 	for _, a := range s.areas() {
-		if a == nil {
-			continue
-		}
 		err := l.loadArea(s, a)
 		if err != nil {
 			return err
@@ -77,7 +73,7 @@ func (l *loader) loadArea(s *section, a *area) error {
 	if err != nil {
 		return err
 	}
-	if a != s.primary && a != s.overflow {
+	if slices.Contains(s.copies, a) {
 		return l.loadCopy(s, a)
 	}
 	resident := l.residence.claim(s, a.bytes())

@@ -72,7 +72,7 @@ func (t *Tables) rewriteCheap() error {
 	sections, now := t.snapshot()
 	var cheap []rewrite
 	for i := range sections {
-		r := planRewrite(&sections[i])
+		r := t.planRewrite(&sections[i])
 		if len(r.old.pending.log) > 0 && r.carriedBytes() <= r.old.pending.rowBytes() {
 			cheap = append(cheap, r)
 		}

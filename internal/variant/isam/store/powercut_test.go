@@ -128,7 +128,11 @@ func (o openFile) Sync() error {
 
 func (c powerCut) restore(t *testing.T, dir string) {
 	for name, writes := range c.files {
-		var image []byte
+		mostBytes := 0
+		for _, w := range writes {
+			mostBytes = max(mostBytes, int(w.offset)+len(w.data))
+		}
+		image := make([]byte, 0, mostBytes)
 		for _, w := range writes {
 			end := int(w.offset) + len(w.data)
 			image = append(image, make([]byte, max(end-len(image), 0))...)
@@ -149,6 +153,9 @@ func newForgetfulFolder(dir string) *forgetfulFolder {
 func runThrough(t *testing.T, f *forgetfulFolder, tables *Tables, batches []record.Batch) {
 	_, applied := tables.Marks()
 	for i := int(applied); i < len(batches); i++ {
+		if i >= len(batches)/4 {
+			tables.AllowTiers()
+		}
 		check(t, tables.Append(uint64(i+1), batches[i]))
 		if i%9 == 8 {
 			check(t, tables.Flush())

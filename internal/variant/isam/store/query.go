@@ -86,8 +86,8 @@ func (q *Query) Get(key []byte) []byte {
 	if found {
 		return value
 	}
-	for _, a := range [...]*area{s.overflow, s.primary} {
-		if a == nil || !a.filter.admits(hash) {
+	for a := range s.searched() {
+		if !a.filter.admits(hash) {
 			continue
 		}
 		value, settled := q.search(a, key, hash)
@@ -159,10 +159,7 @@ func (q *Query) Open(c *Cursor, start, end []byte, expectedRows int) {
 func (q *Query) Expect(start, end []byte, expectedRows int) {
 	s := q.sectionOf(start)
 	s.warmRange(start)
-	for _, a := range [...]*area{s.overflow, s.primary} {
-		if a == nil {
-			continue
-		}
+	for a := range s.searched() {
 		first, last, blocks := a.pagesOf(start, end, s.shareOf(a, expectedRows))
 		if first <= last {
 			q.page(a, first, last, blocks)
@@ -175,7 +172,7 @@ func (q *Query) BeginSkimming() { q.skimmer = &sweep{file: q.tables.file} }
 
 // EndSkimming reports whether a page was read so. The cursor must then be opened again, for its values to last.
 func (q *Query) EndSkimming() (lostPages bool) {
-	lostPages = q.skimmer.runs[0].area != nil
+	lostPages = q.skimmer.hasRead
 	if lostPages {
 		q.Fetches++
 	}

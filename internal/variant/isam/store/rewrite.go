@@ -10,48 +10,87 @@ import (
 // rewriters is how many sections are rewritten at once.
 const rewriters = 3
 
-// rewrite is the writing of one section's pending rows to pages. A spill merges them into a new
-// overflow area. A reorganisation merges all three parts into new primary areas, as many as are needed.
+// rewrite is the writing of one section's pending rows to pages. A spill merges them, and the overflows that it does
+// not keep, into a new overflow. A reorganisation merges all the parts into new primary areas, as many as are needed.
 type rewrite struct {
 	old        section
 	reorganise bool
+	// kept counts the oldest overflows, which stay as they are.
+	kept       int
 	successors []section
 }
 
 // isLittered holds for a section that is mostly deleted too, unless it is its table's first, so that no scan has to cross many of those.
 func (s *section) isLittered() bool {
+	if s.pending.deletions == 0 {
+		return false
+	}
 	rows := s.primary.rowCount()
-	// Any row of the overflow may be a deletion. It has at most three quarters as many, so a few more never call for a rewrite.
-	mayBeDeleted := s.pending.deletions + s.overflow.rowCount()
+	// Any row of an overflow may be a deletion. Most tables' have at most three quarters as many, so a few more never call for a rewrite.
+	_, overflowRows := s.overflowSize(0)
+	mayBeDeleted := s.pending.deletions + overflowRows
 	isMostlyDeleted := 2*s.pending.deletions > rows || mayBeDeleted > rows*7/8
 	return s.pending.deletions >= mostDeletions || len(s.low) > 1 && isMostlyDeleted
 }
 
-func planRewrite(s *section) rewrite {
-	overflowBytes := s.overflow.bytes() + s.pending.rowBytes()
-	overflowRows := s.overflow.rowCount() + s.pending.rowCount()
+// overflowsFor returns how many overflows a section may have. Each more spares rewrites, and costs a listing a read.
+func (t *Tables) overflowsFor(s *section) int {
+	if !t.mayTier.Load() {
+		return 1
+	}
+	if among(t.schema.SeldomRead, s) {
+		return mostOverflows
+	}
+	return 1
+}
+
+func (t *Tables) planRewrite(s *section) rewrite {
+	most := t.overflowsFor(s)
+	kept := s.tiers
+	spillBytes := s.pending.rowBytes()
+	// Once there is no room for another, each overflow that stays must outweigh all that is merged above it.
+	for s.tiers >= most && kept > 0 && (kept >= most || s.overflows[kept-1].bytes() <= spillBytes) {
+		kept--
+		spillBytes += s.overflows[kept].bytes()
+	}
+	overflowBytes, overflowRows := s.overflowSize(0)
+	overflowBytes += s.pending.rowBytes()
+	overflowRows += s.pending.rowCount()
 	// Reorganising once the spills have cost as much keeps the sum of both near its least.
-	spent := s.spilledBytes+overflowBytes > s.primary.bytes()
+	spent := s.spilledBytes+spillBytes > s.primary.bytes()
 	crowded := overflowBytes > s.primary.bytes()*3/4 || overflowRows > s.primary.rowCount()*3/4
-	return rewrite{old: *s, reorganise: spent || crowded || s.isLittered()}
+	if most == mostOverflows {
+		// Such a table's rows are not overwritten, so reorganising frees nothing, and only keeps sections small.
+		spent = false
+		crowded = s.primary == nil || s.primary.bytes()+overflowBytes > t.splitBytes(s.primary)
+	}
+	if spent || crowded || s.isLittered() {
+		return rewrite{old: *s, reorganise: true}
+	}
+	return rewrite{old: *s, kept: kept}
+}
+
+// splitBytes is how large a section with several overflows grows. Those that were cut together grow alike, so each has its own limit.
+func (t *Tables) splitBytes(primary *area) int {
+	const least, spread = 6, 8
+	return t.sectionBytes * (least + (int(primary.id)+int(t.phase*spread))%spread)
+}
+
+// source returns the parts that the rewrite merges.
+func (r *rewrite) source() section {
+	source := r.old
+	if !r.reorganise {
+		source.primary = nil
+		source.tiers = copy(source.overflows[:], r.old.overflows[r.kept:r.old.tiers])
+	}
+	return source
 }
 
 // replaced returns the areas that the rewrite does away with.
-func (r *rewrite) replaced() []*area {
-	areas := append([]*area{r.old.overflow}, r.old.copies...)
-	if r.reorganise {
-		areas = append(areas, r.old.primary)
-	}
-	return slices.DeleteFunc(areas, func(a *area) bool { return a == nil })
-}
+func (r *rewrite) replaced() []*area { return new(r.source()).areas() }
 
 // carriedBytes is how much of the old areas the rewrite writes again.
-func (r *rewrite) carriedBytes() int {
-	if r.reorganise {
-		return r.old.primary.bytes() + r.old.overflow.bytes()
-	}
-	return r.old.overflow.bytes()
-}
+func (r *rewrite) carriedBytes() int { return new(r.source()).storedBytes() }
 
 // withRewrites puts the successors in place of the sections that a pass has rewritten, with the rows that have come meanwhile.
 func (t *Tables) withRewrites(current layout, p pass) (next layout) {
@@ -82,21 +121,19 @@ func (w *writer) rewrite(t *Tables, r *rewrite) error {
 	for _, a := range r.replaced() {
 		t.residence.claim(&r.old, -len(a.resident))
 	}
-	source := r.old
-	if !r.reorganise {
-		source.primary = nil
-	}
 	w.pages.file = t.file
 	w.builder.reset(t, &r.old)
 	rows := Cursor{withDeletions: !r.reorganise}
-	rows.open(&w.pages, layout{source}, source.low, nil, math.MaxInt32)
+	rows.open(&w.pages, layout{r.source()}, r.old.low, nil, math.MaxInt32)
 	areas, err := w.writeAreas(t, r, &rows)
 	if err != nil {
 		return err
 	}
 	if !r.reorganise {
-		spilledBytes := r.old.spilledBytes + areas[0].bytes()
-		r.successors = []section{{low: r.old.low, primary: r.old.primary, overflow: areas[0], spilledBytes: spilledBytes}}
+		spilled := section{low: r.old.low, primary: r.old.primary, tiers: r.kept, spilledBytes: r.old.spilledBytes + areas[0].bytes()}
+		copy(spilled.overflows[:], r.old.overflows[:r.kept])
+		spilled.pile(areas[0])
+		r.successors = []section{spilled}
 		return nil
 	}
 	for _, a := range areas {

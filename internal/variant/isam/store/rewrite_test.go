@@ -34,7 +34,8 @@ func TestPassIsAskedForExactlyWhenItHasWork(t *testing.T) {
 }
 
 func TestASectionIsLitteredThoughMostOfItsDeletionsWereSpilled(t *testing.T) {
-	s := section{low: []byte("e1"), primary: &area{rows: 1000}, overflow: &area{rows: 700}}
+	s := section{low: []byte("e1"), primary: &area{rows: 1000}}
+	s.pile(&area{rows: 700})
 	s.pending.deletions = 1
 	if s.isLittered() {
 		t.Error("one deletion calls for a rewrite")

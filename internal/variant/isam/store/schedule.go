@@ -67,7 +67,7 @@ func (t *Tables) isFull(sections layout) bool {
 // isUrgent reports whether a section must be rewritten even if memory is not short.
 func (t *Tables) isUrgent(s *section) bool {
 	mostBytes := int((5 - t.phase) * float64(t.sectionBytes))
-	return s.pending.rowBytes() >= mostBytes || s.pending.deletions > 0 && among(t.schema.Ranged, s) && s.isLittered()
+	return s.pending.rowBytes() >= mostBytes || among(t.schema.Ranged, s) && s.isLittered()
 }
 
 // needsPass reports whether chooseRewrites would find anything. Asking costs less than waking the writer.
@@ -90,7 +90,7 @@ func (t *Tables) passBytes(sections layout) int {
 // if each section waits until its memory, times the time for which it has been filling, is the same multiple of its rewrite's cost.
 func (t *Tables) ripeness(s *section, now moment) float64 {
 	waited := now.since(s.fillingSince) + turnEvery
-	ripeness := float64(s.pending.memoryBytes()) * waited.Seconds() / float64(s.primary.bytes()+s.overflow.bytes()+extentBytes)
+	ripeness := float64(s.pending.memoryBytes()) * waited.Seconds() / float64(s.storedBytes()+extentBytes)
 	if among(t.schema.Churning, s) {
 		return ripeness / churnDiscount
 	}
@@ -122,7 +122,7 @@ func (t *Tables) chooseRewrites(sections layout, now moment) (chosen []rewrite) 
 		if leftBytes <= 0 || c.ripeness < cannotWait && excessBytes <= 0 {
 			break
 		}
-		r := planRewrite(c.section)
+		r := t.planRewrite(c.section)
 		chosen = append(chosen, r)
 		excessBytes -= c.pending.memoryBytes()
 		leftBytes -= c.pending.rowBytes() + r.carriedBytes()
@@ -176,7 +176,7 @@ func (t *Tables) saving(sections []*section, now moment) (p pass, taken int) {
 	p.begun = now
 	for leftBytes := 2 * rewriters * t.sectionBytes; leftBytes > 0 && taken < len(sections); taken++ {
 		s := sections[taken]
-		r := planRewrite(s)
+		r := t.planRewrite(s)
 		if t.isCheapToRewrite(&r) {
 			p.rewrites = append(p.rewrites, r)
 		} else {

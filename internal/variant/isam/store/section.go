@@ -2,19 +2,25 @@ package store
 
 import (
 	"bytes"
+	"iter"
 	"slices"
 	"sort"
 
 	"ledgerline/internal/core/record"
 )
 
-// section is the rows of one table from low up to the next section's low. A row in pending
-// hides one in overflow, which hides one in primary. Only primary has no deletions.
+// mostOverflows is how many a section of any table can have.
+const mostOverflows = 8
+
+// section is the rows of one table from low up to the next section's low. A row in pending hides one
+// in an overflow, which hides one in an earlier overflow or in primary. Only primary has no deletions.
 type section struct {
-	low      []byte
-	primary  *area
-	overflow *area
-	pending  pending
+	low     []byte
+	primary *area
+	// overflows begins with the oldest, and the first tiers of them are in use. A slice would cost each search one more line of memory.
+	tiers     int
+	overflows [mostOverflows]*area
+	pending   pending
 	// copies are areas that hold the saved part of pending, the oldest first.
 	copies []*area
 	// spilledBytes is what has been written as overflow since primary was.
@@ -23,8 +29,39 @@ type section struct {
 	fillingSince, unsavedSince moment
 }
 
-// areas begins with primary and overflow, which may be nil.
-func (s *section) areas() []*area { return append([]*area{s.primary, s.overflow}, s.copies...) }
+// searched yields the areas that queries read, each before those that it hides.
+func (s *section) searched() iter.Seq[*area] {
+	return func(yield func(*area) bool) {
+		for tier := s.tiers; tier >= 0; tier-- {
+			a := s.primary
+			if tier > 0 {
+				a = s.overflows[tier-1]
+			}
+			if a != nil && !yield(a) {
+				return
+			}
+		}
+	}
+}
+
+// areas ends with the copies.
+func (s *section) areas() []*area { return append(slices.Collect(s.searched()), s.copies...) }
+
+// pile adds an overflow.
+func (s *section) pile(a *area) {
+	s.overflows[s.tiers] = a
+	s.tiers++
+	a.tier = s.tiers
+}
+
+// overflowSize sums the overflows from one on.
+func (s *section) overflowSize(from int) (bytes, rows int) {
+	for _, a := range s.overflows[from:s.tiers] {
+		bytes += a.bytes()
+		rows += a.rows
+	}
+	return bytes, rows
+}
 
 // layout is every section, in key order. The first has an empty low, and each table has a
 // section whose low is its letter. A layout never changes once it is published.
@@ -83,8 +120,8 @@ func (t *Tables) addTo(s *section, changes record.Batch) {
 
 // endsBefore reports whether the section is known to have no row from a key on, and to begin below it.
 func (s *section) endsBefore(key []byte) bool {
-	for _, a := range []*area{s.primary, s.overflow} {
-		if a != nil && (a.lastKey == nil || bytes.Compare(a.lastKey, key) >= 0) {
+	for a := range s.searched() {
+		if a.lastKey == nil || bytes.Compare(a.lastKey, key) >= 0 {
 			return false
 		}
 	}
@@ -102,9 +139,14 @@ func bytesBelow(changes record.Batch, end []byte) int {
 	return len(changes)
 }
 
+func (s *section) storedBytes() int {
+	overflowBytes, _ := s.overflowSize(0)
+	return s.primary.bytes() + overflowBytes
+}
+
 func (l layout) storedBytes() (total int) {
 	for i := range l {
-		total += l[i].primary.bytes()
+		total += l[i].storedBytes()
 	}
 	return total
 }

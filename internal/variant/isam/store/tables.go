@@ -1,8 +1,9 @@
 // Package store keeps ordered tables of rows in pages, in the manner of an indexed sequential file.
 //
-// A table is divided into sections of a few megabytes. Each has a primary area, one overflow area with
+// A table is divided into sections of a few megabytes. Each has a primary area, an overflow area with
 // the rows that have changed since, and pending rows in memory, which are saved now and then. Memory
 // also holds each area's outline, so a row costs one read, a missing row none, and a range two.
+// A table that is seldom read has several overflows, so that its rows are rewritten less often.
 //
 // A key's first byte is its table. The package knows nothing else of what rows mean.
 package store
@@ -28,7 +29,7 @@ import (
 type Schema struct {
 	// Unfiltered tables are read by range, or for rows that exist.
 	Unfiltered string
-	// SeldomRead tables have long pages, so that their outlines take next to no memory.
+	// SeldomRead tables have long pages, so that their outlines take next to no memory, and several overflows.
 	SeldomRead string
 	// Ranged tables are read by range for requests, which must not have to step over many deletions.
 	Ranged string
@@ -89,6 +90,7 @@ type Tables struct {
 	slabs     sync.Pool
 	nextArea  atomic.Uint64
 	residence allowances
+	mayTier   atomic.Bool
 
 	// writing is held for whole passes and commits, and guards the fields after it. It is taken before mu.
 	writing     sync.Mutex
@@ -219,6 +221,9 @@ func (t *Tables) Append(checkpoint uint64, changes record.Batch) error {
 	t.press()
 	return t.failure
 }
+
+// AllowTiers lets a section have several overflows from now on, which release 0.6.0 could not open.
+func (t *Tables) AllowTiers() { t.mayTier.Store(true) }
 
 func wake(worker chan<- struct{}) {
 	select {

@@ -23,7 +23,7 @@ import (
 const testMemoryBytes = 8 << 20
 
 var testSchema = Schema{
-	Unfiltered: "p", Ranged: "e", Resident: []Residence{{"d", 64 << 10}},
+	Unfiltered: "pt", SeldomRead: "t", Ranged: "et", Resident: []Residence{{"d", 64 << 10}},
 	Packed: "de", Columns: []Column{{Numbers: 2}, {Numbers: 1, Near: true}, {Numbers: 3}},
 }
 
@@ -42,6 +42,7 @@ func options(t *testing.T, dir string) variant.Options {
 // history returns the batches of checkpoints 1 and on. The first is large, so that later ones spill.
 func history(checkpoints int) (batches []record.Batch) {
 	random := rand.New(rand.NewPCG(1, 1))
+	aside := rand.New(rand.NewPCG(5, 5))
 	for i := range checkpoints {
 		var batch record.Batch
 		rows := 300
@@ -58,6 +59,14 @@ func history(checkpoints int) (batches []record.Batch) {
 				batch.Delete(key)
 			} else {
 				batch.Put(key, bytes.Repeat([]byte{byte(i)}, valueBytes))
+			}
+		}
+		for n := 0; n < rows/6; n++ {
+			key := fmt.Appendf(nil, "t%d", aside.IntN(8000))
+			if i > 0 && n%5 == 0 {
+				batch.Delete(key)
+			} else {
+				batch.Put(key, bytes.Repeat([]byte{byte(i)}, 100))
 			}
 		}
 		// Some batches append enough to begin a section, which later ones change.

@@ -65,13 +65,14 @@ func (w *Warmer) warmFilters() {
 	for i := range w.probes {
 		p := &w.probes[i]
 		warm.Object(p.section.pending.sieve.word(p.hash))
-		warm.Object(p.section.overflow)
-		warm.Object(p.section.primary)
+		for a := range p.section.searched() {
+			warm.Object(a)
+		}
 	}
 	for i := range w.probes {
 		p := &w.probes[i]
-		for _, a := range [...]*area{p.section.overflow, p.section.primary} {
-			if a != nil && len(a.filter) > 0 {
+		for a := range p.section.searched() {
+			if len(a.filter) > 0 {
 				line, _ := a.filter.line(p.hash)
 				warm.Object(line)
 			}
@@ -88,8 +89,8 @@ func (w *Warmer) askFilters(rows *cache) {
 				w.looks = append(w.looks, look{probe: p, order: o})
 			}
 		}
-		for _, a := range [...]*area{p.section.overflow, p.section.primary} {
-			if a == nil || !a.filter.admits(p.hash) {
+		for a := range p.section.searched() {
+			if !a.filter.admits(p.hash) {
 				continue
 			}
 			p.likely = true
@@ -144,7 +145,7 @@ func (w *Warmer) warmRows() {
 // warmRange has the searches for where a range begins wait for memory together.
 func (s *section) warmRange(start []byte) {
 	searches := [4]warm.Search{s.pending.fresh.search(start), s.pending.settled.search(start)}
-	for i, a := range [...]*area{s.overflow, s.primary} {
+	for i, a := range [...]*area{s.overflows[0], s.primary} {
 		if a != nil {
 			searches[2+i] = a.guide.search(start)
 		}
