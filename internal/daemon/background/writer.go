@@ -2,7 +2,11 @@
 package background
 
 import (
+	"math"
+	"os"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -14,12 +18,19 @@ const (
 	writeAndWait = unix.SYNC_FILE_RANGE_WAIT_BEFORE | unix.SYNC_FILE_RANGE_WRITE | unix.SYNC_FILE_RANGE_WAIT_AFTER
 )
 
-// Writer is a variant.Writer.
+// Writer is a variant.Writer. It has one piece in flight at most.
 type Writer struct {
-	turn sync.Mutex
+	// pressure holds the bits of a float64.
+	pressure atomic.Uint64
+
+	// turn guards the rest.
+	turn    sync.Mutex
+	pace    pace
+	endedAt time.Time
+	rest    time.Duration
 }
 
-// Alone returns a Writer that shares its turns with no other.
+// Alone returns a Writer that knows of others only by the time that the device takes.
 func Alone() *Writer { return new(Writer) }
 
 // WriteAt implements variant.Writer.
@@ -30,7 +41,7 @@ func (w *Writer) WriteAt(f variant.Writable, data []byte, offset int64) error {
 		if err != nil {
 			return err
 		}
-		err = w.InTurn(func() error { return unix.SyncFileRange(int(f.Fd()), offset, int64(len(piece)), writeAndWait) })
+		err = w.inTurn(len(piece) == pieceBytes, func() error { return writeOut(f, offset, len(piece)) })
 		if err != nil {
 			return err
 		}
@@ -40,12 +51,25 @@ func (w *Writer) WriteAt(f variant.Writable, data []byte, offset int64) error {
 	return nil
 }
 
-// InTurn implements variant.Writer.
-func (w *Writer) InTurn(work func() error) error {
-	w.turn.Lock()
-	defer w.turn.Unlock()
-	return work()
+// writeOut must not lose a failure, which Linux reports once, and so not again to the sync.
+func writeOut(f variant.Writable, offset int64, bytes int) error {
+	return os.NewSyscallError("sync_file_range", unix.SyncFileRange(int(f.Fd()), offset, int64(bytes), writeAndWait))
 }
 
-// Press implements variant.Writer. One that is alone never rests.
-func (*Writer) Press(float64) {}
+// InTurn implements variant.Writer.
+func (w *Writer) InTurn(work func() error) error { return w.inTurn(false, work) }
+
+func (w *Writer) inTurn(isWholePiece bool, work func() error) error {
+	w.turn.Lock()
+	defer w.turn.Unlock()
+	ease := 1 - math.Float64frombits(w.pressure.Load())
+	time.Sleep(time.Duration(float64(w.rest)*ease*ease) - time.Since(w.endedAt))
+	began := time.Now()
+	err := work()
+	w.endedAt = time.Now()
+	w.rest = w.pace.restAfter(w.endedAt.Sub(began), isWholePiece)
+	return err
+}
+
+// Press implements variant.Writer.
+func (w *Writer) Press(share float64) { w.pressure.Store(math.Float64bits(min(max(share, 0), 1))) }

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"ledgerline/internal/core/disk"
+	"ledgerline/internal/daemon/background"
 )
 
 // Dir is a real folder as an FS.
@@ -125,6 +126,23 @@ func syncParent(path string) error {
 }
 
 type osFile struct{ *os.File }
+
+// bulkBytes is more than a log writes at once while it keeps up with clients.
+const bulkBytes = 768 << 10
+
+// WriteAt gives the device a bulk, such as a checkpoint, a piece at a time. The syncs of other logs would wait behind all of it.
+func (f osFile) WriteAt(data []byte, offset int64) (int, error) {
+	if len(data) <= bulkBytes {
+		return f.File.WriteAt(data, offset)
+	}
+	w := background.Alone()
+	w.Press(1)
+	err := w.WriteAt(f.File, data, offset)
+	if err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
 
 func (f osFile) Size() (int64, error) {
 	info, err := f.Stat()

@@ -2,8 +2,10 @@ package process
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"ledgerline/internal/core/executor"
@@ -31,7 +33,24 @@ func MainExecutor(open variant.Open) {
 func buildExecutor(kit *Kit) (node.Actor, error) {
 	dir := filepath.Join(kit.Config.Dir, "store")
 	options := variant.Options{Dir: dir, MemoryBytes: kit.Config.MemoryBytes, Reader: pagecache.New(dir), Writer: background.Alone()}
+	options.Phase = phaseOf(kit.Env.Self().ID, kit.Config.Cell.Executors)
 	return executor.New(kit.Env, &kit.Config.Cell, func() (variant.Store, error) { return openSettled(options, kit.Open) })
+}
+
+// phaseOf spreads the copies of a variant evenly, and shifts each variant's by a little, so that no two executors have the same.
+func phaseOf(self string, executors []node.Member) float64 {
+	place := slices.IndexFunc(executors, func(m node.Member) bool { return m.ID == self })
+	if place < 0 {
+		return 0
+	}
+	var fellows []int
+	for i, m := range executors {
+		if m.Variant == executors[place].Variant {
+			fellows = append(fellows, i)
+		}
+	}
+	_, shift := math.Modf(float64(fellows[0]) * math.Phi)
+	return (float64(slices.Index(fellows, place)) + shift) / float64(len(fellows))
 }
 
 // openSettled shows an engine only what a power cut would leave. It takes whatever it can

@@ -3,6 +3,8 @@ package process
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/variant"
 )
 
@@ -149,4 +152,20 @@ func (d *thinDisk) takeBack(name string) {
 		d.t.Skip("finding a file's first block needs a right that is missing: ", err)
 	}
 	d.run("fallocate", "--punch-hole", "-o", strconv.Itoa(block*blockBytes), "-l", strconv.Itoa(blockBytes), filepath.Join(d.pool, "image"))
+}
+
+func TestCopiesOfAVariantAreFarApartInPhase(t *testing.T) {
+	var executors []node.Member
+	for i := range 9 {
+		executors = append(executors, node.Member{ID: fmt.Sprint("e", i), Variant: fmt.Sprint("v", i%4)})
+	}
+	for i, a := range executors {
+		for _, b := range executors[:i] {
+			x, y := phaseOf(a.ID, executors), phaseOf(b.ID, executors)
+			apart := math.Abs(math.Remainder(x-y, 1))
+			if x < 0 || x >= 1 || apart < 0.01 || a.Variant == b.Variant && apart < 0.33 {
+				t.Errorf("%v has the phase %.3f, and %v has %.3f", a, x, b, y)
+			}
+		}
+	}
 }
