@@ -18,7 +18,7 @@ import (
 const (
 	// everyNode is what the executors' host links, and so what all variants share.
 	everyNode = `
-		google.golang.org/protobuf golang.org/x/sys golang.org/x/sync golang.org/x/time golang.org/x/text
+		google.golang.org/protobuf golang.org/x/sys golang.org/x/sync golang.org/x/time golang.org/x/text github.com/klauspost/compress
 		github.com/prometheus/client_golang github.com/prometheus/client_model github.com/prometheus/common
 		github.com/prometheus/procfs github.com/beorn7/perks github.com/cespare/xxhash/v2 github.com/munnerz/goautoneg`
 	monitorOnly = ` go.etcd.io/raft/v3`

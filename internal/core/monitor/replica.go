@@ -516,16 +516,14 @@ func (r *replica) save() {
 	})
 }
 
-// write runs on the log's worker. It masks no log that an older release may yet have to bring forward.
+// write runs on the log's worker.
 func (r *replica) write(batch []*raftpb.Message, rules meta.Rules) error {
 	if len(batch) == 0 {
 		return nil
 	}
-	if rules >= meta.Rules7 {
-		err := r.log.Mask()
-		if err != nil {
-			return err
-		}
+	err := r.log.Follow(rules)
+	if err != nil {
+		return err
 	}
 	return r.log.Save(batch)
 }

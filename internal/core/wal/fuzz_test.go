@@ -41,6 +41,7 @@ func FuzzSegments(f *testing.F) {
 	first := append(header{number: 1}.append(nil), record+record...)
 	f.Add(first, append(header{number: 2, previousSize: int64(len(first))}.append(nil), record...), true)
 	f.Add(append(header{number: 1}.keyed().append(nil), record...), first, true)
+	f.Add(append(header{number: 1}.inFormat(Format).append(nil), record...), []byte(magic), true)
 	f.Add(reseal(first), []byte(magic), false)
 	f.Add(header{number: 1<<64 - 2}.append(nil), header{number: 1<<64 - 3}.append(nil), true)
 

@@ -12,11 +12,14 @@ import (
 // whose records clients fill masks them under the salt, and no client chooses a byte of its files.
 
 // Mask has all later records masked, after any number of restarts too.
-func (l *Log) Mask() error {
-	if l.isMasked() {
+func (l *Log) Mask() error { return l.advance(maskedFormat) }
+
+// advance begins a segment of a later format, unless the log is that far.
+func (l *Log) advance(format byte) error {
+	if l.format >= format {
 		return nil
 	}
-	l.masks = true
+	l.format = format
 	err := l.Sync()
 	if err == nil {
 		err = l.releaseTail()
@@ -28,9 +31,7 @@ func (l *Log) Mask() error {
 	return l.startSegment()
 }
 
-func (l *Log) isMasked() bool { return len(l.segments) > 0 && l.last().mask != nil }
-
-// masked turns a header of plainFormat into one of Format.
+// masked turns a header of plainFormat into one of maskedFormat.
 func (h header) masked() header {
 	key := sha256.Sum256(fmt.Appendf(nil, "mask %d %d", h.salt, h.number))
 	h.mask, _ = aes.NewCipher(key[:]) // it cannot fail with a key of this size

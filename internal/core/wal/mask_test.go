@@ -55,8 +55,8 @@ func TestALogStaysMaskedAndKeepsItsPlainRecords(t *testing.T) {
 		must(t, err, log.Sync())
 		record, err := log.Record(at)
 		must(t, err, log.Close())
-		if string(record) != text || log.isMasked() != (i > 0) {
-			t.Errorf("%q was read back as %q; masked: %v", text, record, log.isMasked())
+		if string(record) != text || (log.last().mask != nil) != (i > 0) {
+			t.Errorf("%q was read back as %q, in format %d", text, record, log.last().format())
 		}
 	}
 	if got := textsIn(t, folder); !slices.Equal(got, want) {

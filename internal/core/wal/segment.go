@@ -19,9 +19,12 @@ import (
 // Format is the version of a segment and of the records in it, whichever log it is part
 // of. Every format keeps the header as it is, so that a later one is never taken for a
 // torn file, and overwritten.
-const Format = 3
+const Format = 4
 
-// plainFormat does not mask its records. It is written until Mask is called.
+// maskedFormat does not compress its records. It is written from Mask until rules 8.
+const maskedFormat = 3
+
+// plainFormat does not mask them either. It is written until either.
 const plainFormat = 2
 
 // crcFormat checked its records with a salted CRC. It is still read.
@@ -45,6 +48,8 @@ type header struct {
 	mac cipher.AEAD
 	// mask hides them. It is nil in the earlier formats.
 	mask cipher.Block
+	// isPacked is set in Format alone.
+	isPacked bool
 }
 
 // keyed returns the header of a segment in plainFormat.
@@ -56,12 +61,26 @@ func (h header) keyed() header {
 	return h
 }
 
+// inFormat turns a header of crcFormat into one of any.
+func (h header) inFormat(format byte) header {
+	if format >= plainFormat {
+		h = h.keyed()
+	}
+	if format >= maskedFormat {
+		h = h.masked()
+	}
+	h.isPacked = format == Format
+	return h
+}
+
 func (h header) format() byte {
 	switch {
 	case h.mac == nil:
 		return crcFormat
 	case h.mask == nil:
 		return plainFormat
+	case !h.isPacked:
+		return maskedFormat
 	}
 	return Format
 }
@@ -109,12 +128,7 @@ func (s *segment) readHeader() error {
 	fields := body[len(magic)+1:]
 	s.number, s.salt = binary.BigEndian.Uint64(fields), binary.BigEndian.Uint64(fields[8:])
 	s.previousSize = int64(binary.BigEndian.Uint64(fields[16:]))
-	if found >= plainFormat {
-		s.header = s.keyed()
-	}
-	if found == Format {
-		s.header = s.masked()
-	}
+	s.header = s.inFormat(found)
 	return nil
 }
 
@@ -136,7 +150,8 @@ func (h header) crc(offset int64, record []byte) uint32 {
 	return crc32.Update(uint32(place>>32)^uint32(place), castagnoli, record)
 }
 
-func (h header) unframe(offset int64, framed []byte) (record []byte, ok bool) {
+// unframe returns a record as it is stored.
+func (h header) unframe(offset int64, framed []byte) (stored []byte, ok bool) {
 	if len(framed) < frameBytes {
 		return nil, false
 	}
@@ -144,19 +159,25 @@ func (h header) unframe(offset int64, framed []byte) (record []byte, ok bool) {
 	if size == 0 || size > int64(len(framed)-frameBytes) {
 		return nil, false
 	}
-	record = framed[frameBytes : frameBytes+size]
-	if h.checksum(offset, record) != binary.BigEndian.Uint32(framed[4:]) {
-		return nil, false
+	stored = framed[frameBytes : frameBytes+size]
+	return stored, h.checksum(offset, stored) == binary.BigEndian.Uint32(framed[4:])
+}
+
+// decode returns what was appended.
+func (h header) decode(offset int64, stored []byte) ([]byte, error) {
+	if h.mask == nil {
+		return stored, nil
 	}
-	if h.mask != nil {
-		record = slices.Clone(record) // the file's own bytes may be written again
-		h.applyMask(offset, record)
+	record := slices.Clone(stored) // the file's own bytes may be written again
+	h.applyMask(offset, record)
+	if h.isPacked {
+		return unpack(record)
 	}
-	return record, true
+	return record, nil
 }
 
 // scan visits the valid records that begin before limit, and sets the segment's size.
-// It returns the segment's bytes up to there.
+// It returns the segment's bytes up to there. Visit may be nil.
 func (s *segment) scan(limit int64, visit func(Location, []byte) error) ([]byte, error) {
 	size, err := s.file.Size()
 	if err != nil {
@@ -172,16 +193,28 @@ func (s *segment) scan(limit int64, visit func(Location, []byte) error) ([]byte,
 		return nil, s.changed()
 	}
 	for s.size = headerBytes; s.size < limit; {
-		record, ok := s.unframe(s.size, data[s.size:])
+		stored, ok := s.unframe(s.size, data[s.size:])
 		if !ok {
 			break
 		}
-		if err := visit(Location{Segment: s.number, offset: s.size, size: len(record)}, record); err != nil {
+		if err := s.show(stored, visit); err != nil {
 			return nil, err
 		}
-		s.size += int64(frameBytes + len(record))
+		s.size += int64(frameBytes + len(stored))
 	}
 	return data[:s.size], nil
+}
+
+// show visits the record that a scan has come to.
+func (s *segment) show(stored []byte, visit func(Location, []byte) error) error {
+	if visit == nil {
+		return nil
+	}
+	record, err := s.decode(s.size, stored)
+	if err != nil {
+		return fmt.Errorf("%s: %w", s.name, err)
+	}
+	return visit(Location{Segment: s.number, offset: s.size, size: len(stored), length: len(record)}, record)
 }
 
 func (s *segment) changed() error { return fmt.Errorf("%s changed while it was read", s.name) }
@@ -200,7 +233,7 @@ func (l *Log) load(most int, visit func(Location, []byte) error) (tail []byte, e
 		}
 		if len(l.segments) >= most {
 			l.unread++
-		} else if _, err := s.scan(limit, func(Location, []byte) error { return nil }); err != nil {
+		} else if _, err := s.scan(limit, nil); err != nil {
 			return nil, err
 		} else if !newest && s.size != limit {
 			break

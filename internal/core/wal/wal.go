@@ -51,11 +51,12 @@ const stepsPerFilling = 32
 type Location struct {
 	Segment uint64
 	offset  int64
-	size    int
+	// size is that of the record as it is stored.
+	size, length int
 }
 
 // Size is the length of the record.
-func (l Location) Size() int { return l.size }
+func (l Location) Size() int { return l.length }
 
 // Log is an open log, for one goroutine at a time. After an error it is dead.
 type Log struct {
@@ -74,8 +75,10 @@ type Log struct {
 	// checked is the index of the segment that checkNames last looked at.
 	checked int
 	syncs   int
-	// masks is set by Mask.
-	masks bool
+	// format is the earliest that a new segment may have.
+	format byte
+	// packed is room to compress a record in.
+	packed []byte
 	// failure is that of a write or a sync. No later sync would make up for it.
 	failure error
 }
@@ -89,7 +92,7 @@ func Open(fs disk.FS, dir string, visit func(Location, []byte) error) (*Log, err
 // OpenRecent is Open for a log that may be too long to read at once. It visits
 // only the records of so many of the newest segments, and leaves the rest to ReadOlder.
 func OpenRecent(fs disk.FS, dir string, segments int, visit func(Location, []byte) error) (*Log, error) {
-	l := &Log{fs: fs, dir: dir}
+	l := &Log{fs: fs, dir: dir, format: plainFormat}
 	tail, err := l.load(segments, visit)
 	if err == nil {
 		err = l.releaseTail()
@@ -131,11 +134,15 @@ func (l *Log) Append(parts ...[]byte) (Location, error) {
 	for _, part := range parts {
 		l.buffer = append(l.buffer, part...)
 	}
+	length := len(l.buffer) - start - frameBytes
+	if s.isPacked {
+		l.pack(start + frameBytes)
+	}
 	record := l.buffer[start+frameBytes:]
 	s.applyMask(s.size, record)
 	binary.BigEndian.PutUint32(l.buffer[start:], uint32(len(record)))
 	binary.BigEndian.PutUint32(l.buffer[start+4:], s.checksum(s.size, record))
-	at := Location{Segment: s.number, offset: s.size, size: len(record)}
+	at := Location{Segment: s.number, offset: s.size, size: len(record), length: length}
 	s.size += int64(frameBytes + len(record))
 	return at, nil
 }
@@ -208,11 +215,11 @@ func (l *Log) Record(at Location) ([]byte, error) {
 	if _, err := s.file.ReadAt(framed, at.offset); err != nil {
 		return nil, errors.Join(ErrGone, err)
 	}
-	record, ok := s.unframe(at.offset, framed)
+	stored, ok := s.unframe(at.offset, framed)
 	if !ok {
 		return nil, ErrGone
 	}
-	return record, nil
+	return s.decode(at.offset, stored)
 }
 
 // Trim gives up the segments before the given one. Their records may be seen
@@ -283,6 +290,7 @@ func (l *Log) startSegment() error {
 			return err
 		}
 		next.number, next.previousSize = l.last().number+1, l.last().size
+		l.format = max(l.format, l.last().format())
 	}
 	if next.number == 0 {
 		return errors.New("the segments' numbers have run out")
@@ -294,10 +302,7 @@ func (l *Log) startSegment() error {
 	if s.filled, err = s.file.Size(); err != nil {
 		return errors.Join(err, s.file.Close())
 	}
-	s.header, s.size = next.keyed(), headerBytes
-	if l.masks || l.isMasked() {
-		s.header = s.masked()
-	}
+	s.header, s.size = next.inFormat(l.format), headerBytes
 	l.segments = append(l.segments, s)
 	l.buffer = s.header.append(l.buffer)
 	l.hold()

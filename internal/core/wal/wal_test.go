@@ -15,6 +15,7 @@ import (
 	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/lab/simdisk"
+	"ledgerline/meta"
 )
 
 const (
@@ -43,6 +44,8 @@ type user struct {
 	disk *simdisk.Disk
 	log  *Log
 	last int
+	// From the record packsFrom on, unless that is 0, the log is packed.
+	packsFrom int
 	// held are the records in the log as far as it knows, of which the first
 	// trimmed may be gone and the first synced must not be lost.
 	held            []entry
@@ -81,6 +84,11 @@ func (u *user) open() (err error) {
 
 func (u *user) append(count int) error {
 	for range count {
+		if u.packsFrom != 0 && u.last >= u.packsFrom {
+			if err := u.log.Follow(meta.Rules8); err != nil {
+				return err
+			}
+		}
 		u.last++
 		record := numbered(u.last)
 		at, err := u.log.Append(record[:5], record[5:])
@@ -147,8 +155,9 @@ func TestEveryCrashPoint(t *testing.T) {
 	for point, finished := 0, false; !finished; point++ {
 		for seed := range uint64(20) {
 			u, random := newUser(t), rand.New(rand.NewPCG(seed, uint64(point)))
+			u.packsFrom = int(seed % 2 * seed * 4)
 			u.crashAfter(point)
-			finished = u.work() == nil
+			finished = u.work() == nil && (seed == 0 || finished)
 			for range 4 {
 				if random.IntN(3) > 0 {
 					u.disk.CutPower(random)

@@ -11,6 +11,7 @@ import (
 	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wal"
+	"ledgerline/meta"
 )
 
 const dir = "raft"
@@ -96,8 +97,13 @@ func (l *Log) Compact(snapshot *raftpb.Snapshot) error {
 	return l.wal.Trim(l.segments[0].segment)
 }
 
-// Mask is as in package wal. Release 0.5.0 cannot read the log afterwards.
-func (l *Log) Mask() error { return l.wal.Mask() }
+// Follow has the log written in the newest format that committed rules allow. An older release may yet have to bring it forward.
+func (l *Log) Follow(rules meta.Rules) error {
+	if rules == meta.Rules7 {
+		return l.wal.Mask()
+	}
+	return l.wal.Follow(rules)
+}
 
 // Shrink frees a little of the room that a burst has left unused.
 func (l *Log) Shrink() error { return l.wal.Shrink() }

@@ -1,0 +1,70 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/klauspost/compress/s2"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/lab/simdisk"
+	"ledgerline/meta"
+)
+
+func TestALogIsPackedFromRules8OnAndReadsBackWhole(t *testing.T) {
+	var paths []byte
+	for i := range 1000 {
+		paths = fmt.Appendf(paths, "/collection/box/folder/%x", i*i)
+	}
+	noise := make([]byte, 5000)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
+	folder := simdisk.New(1 << 20)
+	var want [][]byte
+	for life, rules := range []meta.Rules{meta.Rules7, meta.Rules8, meta.Rules7} {
+		log, err := Open(folder, dir, nil)
+		must(t, err)
+		must(t, log.Follow(rules))
+		for _, record := range [][]byte{paths, noise, {inS2}, make([]byte, 100_000)} {
+			at, err := log.Append(record)
+			must(t, err, log.Sync())
+			found, err := log.Record(at)
+			must(t, err)
+			shrinks := life > 0 && bytes.Equal(record, paths)
+			if !bytes.Equal(found, record) || at.Size() != len(record) || at.size > len(record)+1 || shrinks != (at.size < len(record)/2) {
+				t.Errorf("in life %d, %d bytes were stored as %d, and read back as %d", life, len(record), at.size, len(found))
+			}
+			want = append(want, record)
+		}
+		if (log.last().format() == Format) != (life > 0) {
+			t.Errorf("life %d has format %d", life, log.last().format())
+		}
+		must(t, log.Close())
+	}
+	var got [][]byte
+	must(t, Read(folder, dir, func(_ Location, record []byte) error {
+		got = append(got, slices.Clone(record))
+		return nil
+	}))
+	if !slices.EqualFunc(got, want, bytes.Equal) {
+		t.Errorf("the log's %d records are not the %d that were appended", len(got), len(want))
+	}
+}
+
+func TestARecordThatALiarPackedIsDamage(t *testing.T) {
+	for name, stored := range map[string][]byte{
+		"a bomb":       append(s2.Encode(nil, make([]byte, 1<<20)), inS2),
+		"empty":        {asItIs},
+		"packed empty": append(s2.Encode(nil, nil), inS2),
+		"cut short":    {9, 0, inS2},
+		"another form": {1, 0, 'x', inS2 + 1},
+	} {
+		_, err := unpack(stored)
+		if !errors.Is(err, node.ErrDamaged) {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
