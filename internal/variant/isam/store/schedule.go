@@ -11,8 +11,8 @@ import (
 // journal/variant-isam.md has what each choice here gains.
 const (
 	// A row is saved before replayTime has passed, or replayBytes of changes have followed it. The host applies that much again after a crash.
-	replayTime  = 40 * time.Second
-	replayBytes = 640 << 20
+	replayTime  = 35 * time.Second
+	replayBytes = 768 << 20
 	// lateTime is how far beyond replayTime a save may be held up before the store presses its hardest.
 	lateTime = 15 * time.Second
 	// turnEvery is how often the store looks for sections to save.

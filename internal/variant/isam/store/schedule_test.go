@@ -114,7 +114,7 @@ func TestSavesAreAnEvenTrickleAndKeepTheMarkMoving(t *testing.T) {
 			batch := r.scattered('e', 1000, 1e6)
 			appendedBytes += len(batch)
 			written = append(written, r.second(batch))
-			if r.lagSeconds() > 45 {
+			if r.lagSeconds() > 40 {
 				t.Fatalf("the oldest mark lags by %d s", r.lagSeconds())
 			}
 		}
