@@ -62,7 +62,7 @@ func (l *leader) flush() {
 
 // hasRoom allows for the rounds that are only on their way to distant followers and back.
 func (l *leader) hasRoom() bool {
-	travelling := int(l.fitness.Distance().Majority.Duration() / roundSpacing.longest)
+	travelling := int(l.fitness.Distance().Majority.Duration() / roundSpacing.busy.length)
 	return len(l.inFlight) < maxInFlight+travelling || l.gate.HasFullRound() && len(l.inFlight) < maxFullInFlight
 }
 

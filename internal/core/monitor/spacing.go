@@ -10,19 +10,23 @@ import (
 // are further apart the more work the seats have in hand, so that time which is saved is not spent on
 // smaller batches. A lone client's next request comes later than its gap ends. See journal/paying-for-work.md.
 type spacing struct {
-	// The gap is longest from busyCost on.
-	longest  time.Duration
-	busyCost uint64
+	// The gap grows quickly up to the cost of a few busy clients, and then slowly up to that of the rated load.
+	busy, rated gap
+}
+
+type gap struct {
+	length time.Duration
+	cost   uint64
 }
 
 var (
 	// A round costs six syncs and some thirty messages.
-	roundSpacing = spacing{longest: 1800 * time.Microsecond, busyCost: 64}
+	roundSpacing = spacing{busy: gap{1800 * time.Microsecond, 64}, rated: gap{4 * time.Millisecond, 512}}
 	// A batch of reads costs a dozen messages and three signatures.
-	readSpacing = spacing{longest: 900 * time.Microsecond, busyCost: 32}
+	readSpacing = spacing{busy: gap{900 * time.Microsecond, 32}, rated: gap{2 * time.Millisecond, 160}}
 )
 
-// busyRounds in flight get the longest gap too. A slow disk would otherwise be given many small ones.
+// busyRounds in flight get the gap of busy clients at least. A slow disk would otherwise be given many small ones.
 const busyRounds = 2
 
 // left is how much remains of the gap, so long after the last batch. A clock that
@@ -31,8 +35,12 @@ func (s spacing) left(since time.Duration, cost uint64) time.Duration {
 	if since <= 0 {
 		return 0
 	}
-	gap := s.longest * time.Duration(min(cost, s.busyCost)) / time.Duration(s.busyCost)
-	return max(gap-since, 0)
+	from, to := gap{}, s.busy
+	if cost > s.busy.cost {
+		from, to = s.busy, s.rated
+	}
+	length := from.length + (to.length-from.length)*time.Duration(min(cost, to.cost)-from.cost)/time.Duration(to.cost-from.cost)
+	return max(length-since, 0)
 }
 
 // spacesRound reports whether the next round must wait. A full one gains nothing by that.
@@ -43,7 +51,7 @@ func (l *leader) spacesRound() bool {
 	}
 	cost := uint64(l.judge.Unsettled().Cost)
 	if len(l.inFlight) >= busyRounds {
-		cost = roundSpacing.busyCost
+		cost = max(cost, roundSpacing.busy.cost)
 	}
 	return l.holdBack(roundSpacing.left(l.env.Now()-l.closedAt, cost), l.gate.HoldsWrites())
 }

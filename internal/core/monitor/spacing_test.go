@@ -6,9 +6,9 @@ import (
 )
 
 func TestAGapGrowsWithTheWorkInHand(t *testing.T) {
-	s := spacing{longest: 2 * time.Millisecond, busyCost: 100}
+	s := spacing{busy: gap{2 * time.Millisecond, 100}, rated: gap{4 * time.Millisecond, 500}}
 	const since = 100 * time.Microsecond
-	for cost, want := range map[uint64]time.Duration{0: 0, 5: 0, 50: 900 * time.Microsecond, 100: 1900 * time.Microsecond, 1 << 62: 1900 * time.Microsecond} {
+	for cost, want := range map[uint64]time.Duration{0: 0, 5: 0, 50: 900 * time.Microsecond, 100: 1900 * time.Microsecond, 300: 2900 * time.Microsecond, 1 << 62: 3900 * time.Microsecond} {
 		if got := s.left(since, cost); got != want {
 			t.Errorf("at a cost of %d, %v is left and not %v", cost, got, want)
 		}

@@ -13,6 +13,13 @@ const (
 	paceCredit = 8 * streamGap
 )
 
+// With more calls in flight than a few busy clients have, submissions are apart whether or not they
+// come in a stream. The gap grows to ratedGap at ratedCalls, which a gateway has at the rated load.
+const (
+	ratedCalls = 256
+	ratedGap   = 2 * time.Millisecond
+)
+
 // pace spaces a voter's submissions.
 type pace struct {
 	sentAt time.Duration
@@ -30,9 +37,10 @@ func (p *pace) endBurst(now time.Duration) {
 }
 
 // left is how long the next submission must wait. A clock that stands still or goes back holds nothing up.
-func (p *pace) left(now time.Duration) time.Duration {
-	if now <= p.sentAt {
+func (p *pace) left(now time.Duration, inFlight int) time.Duration {
+	if now <= p.sentAt || inFlight < busyCalls {
 		return 0
 	}
-	return max(min(p.paidAt, p.sentAt+gatherTime)-now, 0)
+	gap := ratedGap * time.Duration(min(inFlight, ratedCalls)-busyCalls) / (ratedCalls - busyCalls)
+	return max(min(p.paidAt, p.sentAt+gatherTime)-now, p.sentAt+gap-now, 0)
 }

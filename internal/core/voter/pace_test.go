@@ -14,7 +14,7 @@ func TestThePaceGathersAStreamButNotFramesThatMeet(t *testing.T) {
 			now += gaps[i%len(gaps)]
 			p.arrived = true
 			p.endBurst(now)
-			if p.left(now) == 0 {
+			if p.left(now, busyCalls) == 0 {
 				p.sentAt = now
 				submissions++
 			}
@@ -29,5 +29,16 @@ func TestThePaceGathersAStreamButNotFramesThatMeet(t *testing.T) {
 	}
 	if sent := offer(2 * streamGap); sent < 995 {
 		t.Errorf("after the stream, %d of 1,000 frames went at once", sent)
+	}
+}
+
+func TestSubmissionsAreFurtherApartTheMoreCallsAreInFlight(t *testing.T) {
+	p := pace{sentAt: time.Second}
+	for inFlight, want := range map[int]time.Duration{
+		0: 0, busyCalls: 0, (busyCalls + ratedCalls) / 2: ratedGap/2 - 1, ratedCalls: ratedGap - 1, 1 << 30: ratedGap - 1,
+	} {
+		if got := p.left(time.Second+1, inFlight); got != want {
+			t.Errorf("with %d in flight, %v is left and not %v", inFlight, got, want)
+		}
 	}
 }

@@ -9,6 +9,7 @@ package voter
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"ledgerline/internal/core/flow"
 	"ledgerline/internal/core/node"
@@ -156,7 +157,7 @@ func (v *Voter) Flush() {
 	}
 	now := v.env.Now()
 	v.pace.endBurst(now)
-	if v.pendingCalls-v.unsentCalls() >= busyCalls && v.pace.left(now) > 0 {
+	if v.untilSubmission(now) > 0 {
 		return
 	}
 	v.filling = [classes]*box{}
@@ -173,6 +174,10 @@ func (v *Voter) Flush() {
 		v.submit(submission)
 	}
 	v.unsent = nil
+}
+
+func (v *Voter) untilSubmission(now time.Duration) time.Duration {
+	return v.pace.left(now, v.pendingCalls-v.unsentCalls())
 }
 
 // submit adds how far the gateway has answered, which tells the leader whose reads it may let go.

@@ -9,7 +9,7 @@ const napTicks = 6 * node.Tenth / 10
 func (v *Voter) NextWake() (wake node.Wake) {
 	switch {
 	case len(v.unsent) > 0 && v.leader != "":
-		wake.FlushIn = max(v.pace.left(v.env.Now()), 1)
+		wake.FlushIn = max(v.untilSubmission(v.env.Now()), 1)
 	case len(v.byAge) == 0 && len(v.commands) == 0 && !v.toldOfOmissions:
 		wake.LateTicks = napTicks
 	}
