@@ -66,7 +66,7 @@ func (ns *Namespace) occupant(spot uint32) fileID {
 
 func (ns *Namespace) occupy(spot uint32, id fileID) {
 	if ns.sown != nil {
-		ns.sown.heirs.Store(spot, id)
+		ns.sown.bequeath(spot, id)
 	} else {
 		ns.spots.at(spot).Store(uint32(id))
 	}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ledgerline/internal/lab/naming"
@@ -28,8 +29,10 @@ var ErrShareUsed = errors.New("another run has used it")
 // of files and directories, for which the tables hold nothing. What it lacks is as it was sown.
 type sown struct {
 	share sow.Share
-	// dirs has a *dir for each dirID that has been looked at.
-	dirs sync.Map
+	// dirs has those that have been looked at.
+	dirs sparse[atomic.Pointer[dir]]
+	// hasHeir and isChanged spare most files a look into heirs and files.
+	hasHeir, isChanged marks
 	// heirs has the fileID in each spot whose own file has been replaced.
 	heirs sync.Map
 	// files[i] is guarded by the namespace's locks[i].
@@ -50,6 +53,8 @@ func NewSown(plan sow.Plan, index int) *Namespace {
 	share := plan.Share(index)
 	ns := newNamespace(Plan{plan.Namespace, plan.Seed, share.Prefix()}, share.Speller)
 	ns.sown = &sown{share: share, sampled: sampledFiles}
+	ns.sown.dirs = newSparse[atomic.Pointer[dir]](share.Dirs())
+	ns.sown.hasHeir, ns.sown.isChanged = newMarks(share.Files()), newMarks(share.Files())
 	ns.tree = ns.sown
 	ns.files.skip(share.Files())
 	ns.dirs.skip(share.Dirs())
@@ -87,8 +92,10 @@ func (s *sown) hasDir(id dirID) bool   { return s != nil && uint32(id) < s.share
 // hold returns a file whose lock has just been taken. It lasts until release.
 func (s *sown) hold(id fileID) *file {
 	files := &s.files[id%lockCount]
-	f, changed := files.changed[id]
-	if !changed {
+	var f file
+	if s.isChanged.has(uint32(id)) {
+		f = files.changed[id]
+	} else {
 		f = file{inode: uint32(s.share.FileNumber(uint32(id))), dir: s.homeOf(uint32(id)), state: present}
 	}
 	files.held, files.was = f, f
@@ -104,6 +111,7 @@ func (s *sown) release(id fileID) {
 		files.changed = map[fileID]file{}
 	}
 	files.changed[id] = files.held
+	s.isChanged.add(uint32(id))
 }
 
 // changedFiles lists the files that are not as they were sown. No load may be running.
@@ -115,24 +123,29 @@ func (s *sown) changedFiles() (ids []fileID) {
 }
 
 func (s *sown) dir(id dirID) *dir {
-	known, found := s.dirs.Load(id)
-	if !found {
+	known := s.dirs.at(uint32(id))
+	if known.Load() == nil {
 		shape := s.share.Dir(uint32(id))
 		d := &dir{depth: uint16(shape.Depth), volume: uint8(shape.Volume)}
 		d.inode.Store(meta.InCell(s.share.Cell(shape.Volume), s.share.DirNumber(uint32(id))))
 		d.entries.Store(int32(shape.Subdirs.Count + shape.Files.Count))
 		d.moveTo(place{dir: dirID(shape.Parent)})
-		known, _ = s.dirs.LoadOrStore(id, d)
+		known.CompareAndSwap(nil, d)
 	}
-	return known.(*dir)
+	return known.Load()
 }
 
 func (s *sown) occupant(spot uint32) fileID {
-	heir, replaced := s.heirs.Load(spot)
-	if replaced {
-		return heir.(fileID)
+	if !s.hasHeir.has(spot) {
+		return fileID(spot)
 	}
-	return fileID(spot)
+	heir, _ := s.heirs.Load(spot)
+	return heir.(fileID)
+}
+
+func (s *sown) bequeath(spot uint32, heir fileID) {
+	s.heirs.Store(spot, heir)
+	s.hasHeir.add(spot)
 }
 
 func (s *sown) homeOf(spot uint32) dirID { return dirID(s.share.HomeOf(spot).Dir) }
@@ -158,10 +171,10 @@ func (s *sown) dirsToVerify() (ids []dirID) {
 	for id := uint32(0); id < s.share.Dirs(); id += s.sampleStride() {
 		ids = append(ids, dirID(id))
 	}
-	for id, known := range s.dirs.Range {
-		d := known.(*dir)
-		if d.changed.Load() != 0 || d.changing.Load() != 0 {
-			ids = append(ids, id.(dirID))
+	for id := range s.share.Dirs() {
+		d := s.dirs.at(id).Load()
+		if d != nil && (d.changed.Load() != 0 || d.changing.Load() != 0) {
+			ids = append(ids, dirID(id))
 		}
 	}
 	slices.Sort(ids)
