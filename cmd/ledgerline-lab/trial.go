@@ -117,12 +117,14 @@ func (t *trial) load(ctx context.Context) (drained bool, err error) {
 	if !t.options.startAt.IsZero() && time.Now().After(t.options.startAt) {
 		return false, fmt.Errorf("--start-at passed %s before the load could begin", time.Since(t.options.startAt).Round(time.Second))
 	}
-	checker, err := check.Start(ctx, config, w.Seed)
-	if err != nil {
-		return false, fmt.Errorf("starting the checker: %w", err)
+	if !t.options.noChecker {
+		checker, err := check.Start(ctx, config, w.Seed)
+		if err != nil {
+			return false, fmt.Errorf("starting the checker: %w", err)
+		}
+		defer t.finishChecker(ctx, checker)
+		checker.WatchTrash()
 	}
-	defer t.finishChecker(ctx, checker)
-	checker.WatchTrash()
 	if t.options.state != "" {
 		// If this run is killed, a stale state would blame the cell for its writes.
 		if err := os.Remove(t.options.state); err != nil {
