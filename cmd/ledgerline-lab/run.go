@@ -50,7 +50,7 @@ A run that fails keeps its logs, and says where.`,
 	o.output.addFlags(flags)
 	flags.BoolVar(&o.noFaults, "no-faults", false, "drop the workload's faults")
 	flags.BoolVar(&o.noVerify, "no-verify", false, "do not read the whole namespace back at the end")
-	flags.BoolVar(&o.noChecker, "no-checker", false, "leave the contended history to another generator; the load's own answers are still checked")
+	flags.BoolVar(&o.noChecker, "no-checker", false, "leave the contended history and the verdict on ejections to another generator; the load's own answers are still checked")
 	flags.BoolVar(&o.perSecond, "per-second", false, "print each second's figures on standard error")
 	flags.UintVar(&o.connections, "connections", 0, "the connections that the sessions share, at most one each (default one or a few a gateway)")
 	flags.Float64Var(&o.rate, "rate", 0, "replace the rate's steps by so many operations a second, whatever the scale")

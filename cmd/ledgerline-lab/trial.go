@@ -62,7 +62,7 @@ func (t *trial) run(ctx context.Context, s *service) error {
 	}
 	t.report.Violations = append(t.report.Violations, t.ns.Violations()...)
 	t.awaitVotes(ctx)
-	if t.options.record == "" {
+	if t.options.record == "" && !t.options.noChecker {
 		addAccount(t.report, t.service.Account(), t.workload.Limits)
 	}
 	return errors.Join(err, context.Cause(ctx))

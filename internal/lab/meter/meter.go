@@ -137,7 +137,8 @@ func (m *Meter) Report(r *report.Report) {
 	seconds := m.ended.Sub(m.began).Seconds()
 	for _, p := range m.processes {
 		r.Cores.Add(p.kind, p.variant, p.busy.Seconds()/seconds)
-		if p.kind != report.Generator {
+		// Linux adds the bytes of a node that has ended to its warden's.
+		if p.kind != report.Generator && p.kind != wardenKind {
 			r.DiskBytesPerOp.Add(p.kind, p.variant, float64(p.wrote)/max(1, r.OpsPerS*seconds))
 		}
 	}

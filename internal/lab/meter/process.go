@@ -14,6 +14,8 @@ import (
 	"ledgerline/internal/lab/report"
 )
 
+const wardenKind = "warden"
+
 // A process is one that was seen during the span. It stays on the books after it
 // has died, short of at most its last second.
 type process struct {
@@ -53,7 +55,7 @@ func (m *Meter) sampleProcesses() {
 	sample(os.Getpid(), report.Generator, "")
 	for _, n := range m.nodes {
 		if isLocal(n) {
-			sample(sample(n.PID, n.Kind, n.Variant), "warden", "")
+			sample(sample(n.PID, n.Kind, n.Variant), wardenKind, "")
 		}
 	}
 	if rss.Total > m.peakRSS.Total {
