@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -16,9 +17,9 @@ const (
 	usualRangeBytes = 6 << 20
 	// maxLanes also bounds the ranges that are under way or wait for the store, and so their memory.
 	maxLanes = 40
-	// A lane hands its far part to mostNewLanes others, each of so many ranges.
-	mostNewLanes              = 12
-	shortestLane, longestLane = 2, 64
+	// A lane hands its far part to so many others, each of so many ranges.
+	fewestNewLanes, mostNewLanes = 2, 12
+	shortestLane, longestLane    = 2, 64
 	// leadCheckpoints is how far ahead a range is named, for its sources to hear in time.
 	leadCheckpoints = 2
 	rangeTicks      = 5 * node.Second
@@ -41,7 +42,9 @@ type resync struct {
 	// askedFor is the last checkpoint for which ranges were named.
 	askedFor uint64
 	askedAt  node.Ticks
-	loading  int
+	// freed says that a range has since been loaded before the checkpoint after its own. Its lane may go on at once.
+	freed   bool
+	loading int
 	// pace is how many ranges it asks for at one checkpoint.
 	pace    int
 	windows map[string]*window
@@ -68,6 +71,10 @@ type lane struct {
 	doubt *doubt
 	// guessedBytes is the size of its last range, or of that which it was split after.
 	guessedBytes int
+	// askedFor is the checkpoint of that range.
+	askedFor uint64
+	// beyond is how many guessed lanes it is the last of. If it has more than a range, the guesses fell short.
+	beyond int
 }
 
 // doubt has a range asked of every copy, since two that agree may be a rotten one and a liar.
@@ -220,19 +227,24 @@ func (mgr *Manager) askForRanges() {
 	checkpoint := mgr.certified + leadCheckpoints
 	if mgr.cellHasStopped() && mgr.logged == mgr.certified && mgr.ticks-r.askedAt > node.Tenth {
 		checkpoint = mgr.certified
-	} else if checkpoint <= r.askedFor {
+	} else if checkpoint < r.askedFor || checkpoint == r.askedFor && !r.freed {
 		return
 	}
 	if mgr.applied < mgr.tornUntil || mgr.applied+rangeLag < mgr.certified || mgr.certified < mgr.logged {
 		return
 	}
-	r.askedFor, r.askedAt = max(r.askedFor, checkpoint), mgr.ticks
-	r.followBacklog(mgr.view.Budget)
-	asked, most := 0, min(r.pace, maxLanes-r.underWay())
+	if checkpoint != r.askedFor {
+		r.followBacklog(mgr.view.Budget)
+	}
+	r.askedFor, r.askedAt, r.freed = max(r.askedFor, checkpoint), mgr.ticks, false
+	underWay, asked := r.underWay(checkpoint)
+	most := min(r.pace, asked+maxLanes-underWay)
+	// Lanes take turns, or the last tables would be found to need more lanes only once all others were done.
+	lanes := slices.SortedStableFunc(slices.Values(r.lanes), func(a, b *lane) int { return cmp.Compare(a.askedFor, b.askedFor) })
 	// A range in doubt has no choice of sender, so it goes before others fill that one's window.
 	// There are no more of them than any source serves, or the one honest witness might refuse.
 	for _, inDoubt := range []bool{true, false} {
-		for _, l := range r.lanes {
+		for _, l := range lanes {
 			if l.request != nil || (l.doubt != nil) != inDoubt || asked >= most || inDoubt && asked >= rangesWhenPressed {
 				continue
 			}
@@ -244,14 +256,19 @@ func (mgr *Manager) askForRanges() {
 	}
 }
 
-func (r *resync) underWay() int {
-	ranges := r.loading
+// underWay counts all ranges that are, and those of one checkpoint.
+func (r *resync) underWay(checkpoint uint64) (all, then int) {
+	all = r.loading
 	for _, l := range r.lanes {
-		if l.request != nil {
-			ranges++
+		if l.request == nil {
+			continue
+		}
+		all++
+		if l.request.Checkpoint == checkpoint {
+			then++
 		}
 	}
-	return ranges
+	return all, then
 }
 
 func (mgr *Manager) cellHasStopped() bool { return mgr.ticks-mgr.certifiedAt > node.Second }
@@ -273,6 +290,7 @@ func (mgr *Manager) askForRange(l *lane, checkpoint uint64) {
 	}
 	l.deadline = mgr.ticks + rangeTicks
 	l.dropped = nil
+	l.askedFor = checkpoint
 	for i, s := range l.sources {
 		request := &wire.RangeRequest{Checkpoint: checkpoint, Start: l.start, End: l.end, LimitBytes: uint32(l.limitBytes), DigestOnly: i > 0}
 		mgr.env.Send(s.id, &wire.Message{Body: &wire.Message_RangeRequest{RangeRequest: request}})
@@ -300,6 +318,7 @@ func (mgr *Manager) load(l *lane) {
 	mark := &watermark{checkpoint: mgr.queued, missing: r.missing()}
 	r.watermarks = append(r.watermarks, mark)
 	r.loading++
+	r.freed = r.freed || mgr.queued == mgr.certified
 	var counted tally
 	var took time.Duration
 	mgr.onStore(func() (err error) {
@@ -343,49 +362,36 @@ func (mgr *Manager) overLeftovers(s span, records record.Batch) (record.Batch, e
 // advance moves a lane past a range. If there is more, it hands the far part of
 // the lane to new ones, guessing from this range how densely its keys lie.
 func (r *resync) advance(l *lane, records record.Batch, next []byte) {
-	i := slices.Index(r.lanes, l)
 	if len(next) == 0 {
+		i := slices.Index(r.lanes, l)
 		r.lanes = slices.Delete(r.lanes, i, i+1)
 		return
 	}
 	l.start, l.guessedBytes, l.limitBytes = next, len(records), 0
 	// A lane's last range is half empty, and takes as long as a full one. So lanes are long, until there is too little left for all of them.
 	ranges := min(max(r.bytesLeft()/float64(maxLanes*max(len(records), 1)), shortestLane), longestLane)
-	for _, split := range splitsAfter(records, next, uint64(ranges)) {
-		if len(r.lanes) >= maxLanes || bytes.Compare(split, l.start) <= 0 || !l.endsAfter(split) {
-			return
-		}
-		far := &lane{span: span{split, l.end}, guessedBytes: len(records)}
-		l.end = split
-		l = far
-		i++
-		r.lanes = slices.Insert(r.lanes, i, far)
+	// A lane past the last key takes as long as a full one too. So guesses begin few, and double while they fall short.
+	count := min(2*l.beyond+fewestNewLanes, mostNewLanes)
+	l.beyond = 0
+	guesses, ends := splitsAfter(records, next, uint64(ranges), count)
+	for _, guess := range guesses {
+		l = r.split(l, guess)
+	}
+	l.beyond = count
+	for _, end := range ends {
+		l = r.split(l, end)
 	}
 }
 
-// splitsAfter guesses at keys that lie so many ranges apart, from one range and the key after it.
-func splitsAfter(records record.Batch, next []byte, ranges uint64) (splits [][]byte) {
-	first, _, ok := records.Next()
-	if !ok || first.Key[0] != next[0] {
-		return nil
+// split returns the new lane that begins at a key, or the old one if that cannot be split there.
+func (r *resync) split(l *lane, at []byte) *lane {
+	if len(r.lanes) >= maxLanes || bytes.Compare(at, l.start) <= 0 || !l.endsAfter(at) {
+		return l
 	}
-	r := rulerFor(records, next)
-	at := r.number(next)
-	stride := ranges * (at - r.number(first.Key))
-	stride -= stride / 32 // or every other lane would end with a sliver
-	for len(splits) < mostNewLanes && stride > 0 {
-		at += stride
-		split := r.key(at)
-		if split == nil {
-			break
-		}
-		splits = append(splits, split)
-	}
-	if len(r.prefix) >= numberedKeyBytes {
-		// What follows a large directory need not wait for it.
-		splits = append(splits, numberedKey(next[0], keyNumber(next)+1))
-	}
-	return splits
+	far := &lane{span: span{at, l.end}, guessedBytes: l.guessedBytes, askedFor: l.askedFor}
+	l.end = at
+	r.lanes = slices.Insert(r.lanes, slices.Index(r.lanes, l)+1, far)
+	return far
 }
 
 // saveWatermark writes down the progress that a crash can no longer undo.

@@ -17,22 +17,86 @@ type ruler struct {
 	// A number is written in width bytes after the prefix, each of which is among the digits. Those ascend.
 	digits []byte
 	width  int
+	// ofNames says that a zero ends what it reads.
+	ofNames bool
 }
 
-// rulerFor fits a ruler to a range, which is not empty, and the key after it. It
-// measures by the number after the table or, within one directory, by the names.
-func rulerFor(records record.Batch, next []byte) ruler {
-	first, _, _ := records.Next()
-	shared := sharedBytes(first.Key, next)
-	if shared < numberedKeyBytes {
-		return ruler{prefix: next[:1], digits: everyByte(), width: numberedKeyBytes - 1}
+// fieldsOf returns where each field of a key begins, after the table, and which is the name, or -1.
+// It knows the tables that can be large, and takes the rest of any other key for numbers.
+func fieldsOf(key []byte) (starts []int, name int) {
+	name = -1
+	switch key[0] {
+	case directoryTable, entryTable, xattrTable, largeValueTable:
+		name = 1
+	case backlinkTable, trashTable:
+		name = 2
 	}
+	for at := 1; at < len(key); {
+		starts = append(starts, at)
+		if len(starts)-1 == name {
+			at += len(untilZero(key[at:])) + 1
+		} else {
+			at += numberBytes
+		}
+	}
+	return starts, name
+}
+
+func untilZero(name []byte) []byte {
+	before, _, _ := bytes.Cut(name, []byte{0})
+	return before
+}
+
+// splitsAfter guesses at keys that lie so many ranges apart, from one range and the key after it. It measures by the
+// first field that varies in the range. It also returns the ends of the file, directory and table that the range lies in, since
+// what follows those need not wait for them. Any of these keys may be nil.
+func splitsAfter(records record.Batch, next []byte, ranges uint64, count int) (guesses, ends [][]byte) {
+	first, _, ok := records.Next()
+	if !ok {
+		return nil, nil
+	}
+	shared := sharedBytes(first.Key, next)
+	starts, name := fieldsOf(next)
+	starts = slices.DeleteFunc(starts, func(start int) bool { return start > shared })
+	if len(starts) == 0 {
+		return nil, [][]byte{after(next[:1])}
+	}
+	field := len(starts) - 1
+	r := ruler{prefix: next[:starts[field]], digits: everyByte(), width: numberBytes}
+	if field == name {
+		r = rulerForNames(records, next, starts[field], shared)
+	}
+	at := r.number(next)
+	stride := ranges * (at - r.number(first.Key))
+	stride -= stride / 32 // or every other lane would end with a sliver
+	for len(guesses) < count && stride > 0 {
+		at += stride
+		guesses = append(guesses, r.key(at))
+	}
+	for _, start := range slices.Backward(starts) {
+		ends = append(ends, after(next[:start]))
+	}
+	return guesses, ends
+}
+
+// after returns the first key past all that have a prefix, or nil.
+func after(prefix []byte) []byte {
+	for i, b := range slices.Backward(prefix) {
+		if b < 0xff {
+			return append(bytes.Clone(prefix[:i]), b+1)
+		}
+	}
+	return nil
+}
+
+// rulerForNames fits a ruler to a range whose keys share so many bytes, and have a name from nameAt on.
+func rulerForNames(records record.Batch, next []byte, nameAt, shared int) ruler {
 	// A source refuses bounds that are longer than any key.
 	end := min(shared+3, max(maxKeyBytes, len(next)))
 	// Names use few of the bytes. Those that vary in this range show which.
 	var digits []byte
 	for c := range records.All() {
-		for _, digit := range c.Key[min(shared, len(c.Key)):min(end, len(c.Key))] {
+		for _, digit := range untilZero(c.Key[min(shared, len(c.Key)):min(end, len(c.Key))]) {
 			at, known := slices.BinarySearch(digits, digit)
 			if !known {
 				digits = slices.Insert(digits, at, digit)
@@ -40,10 +104,10 @@ func rulerFor(records record.Batch, next []byte) ruler {
 		}
 	}
 	start := shared
-	for start > max(numberedKeyBytes, end-nameDigits) && slices.Contains(digits, next[start-1]) {
+	for start > max(nameAt, end-nameDigits) && slices.Contains(digits, next[start-1]) {
 		start--
 	}
-	return ruler{prefix: next[:start], digits: digits, width: end - start}
+	return ruler{prefix: next[:start], digits: digits, width: end - start, ofNames: true}
 }
 
 func sharedBytes(a, b []byte) (n int) {
@@ -63,6 +127,9 @@ func everyByte() []byte {
 
 // number takes a byte that is no digit for the next digit, and a missing one for the first.
 func (r ruler) number(key []byte) (number uint64) {
+	if r.ofNames {
+		key = key[:len(r.prefix)+len(untilZero(key[len(r.prefix):]))]
+	}
 	for at := len(r.prefix); at < len(r.prefix)+r.width; at++ {
 		rank := 0
 		if at < len(key) {

@@ -62,17 +62,48 @@ func TestOneHugeDirectoryIsCopiedBySeveralLanes(t *testing.T) {
 			for n := range entries {
 				records.Put(append(key('e', numbers/2), name(n)...), []byte("node"))
 			}
-			c := newCellWith(t, records, len(records)/ranges)
-			c.forgetThePast()
-			began := c.certified()
-			c.awaitCurrent(c.add("c1", habit{flushEvery: 10}))
-			took := c.certified() - began
-			t.Logf("%d ranges took %d checkpoints", ranges, took)
+			took := checkpointsToCopy(t, records, ranges)
 			if took > mostCheckpoints {
 				t.Errorf("that is more than %d", mostCheckpoints)
 			}
 		})
 	}
+}
+
+// Versions, sequences and handles are numbers that come after the first one in a key.
+func TestTablesWithSeveralFieldsInAKeyAreCopiedBySeveralLanes(t *testing.T) {
+	const entries, ranges, mostCheckpoints = 2000, 200, 100
+	trashed := func(name string, version int) []byte {
+		return slices.Concat(key('t', 1<<41), wire.Number(1), []byte(name), []byte{0}, wire.Number(uint64(version)))
+	}
+	for shape, keyOf := range map[string]func(n int) []byte{
+		"one file that is saved often": func(n int) []byte { return trashed("f3", 23*n) },
+		"a few such files":             func(n int) []byte { return trashed(fmt.Sprint("f", n%5), 23*n) },
+		"many files in the trash":      func(n int) []byte { return trashed(fmt.Sprint("f", n/4), 23*n) },
+		"one feed's events":            func(n int) []byte { return append(key('c', 1), wire.Number(uint64(n))...) },
+	} {
+		t.Run(shape, func(t *testing.T) {
+			t.Parallel()
+			var records record.Batch
+			for n := range entries {
+				records.Put(keyOf(n), []byte("node"))
+			}
+			took := checkpointsToCopy(t, records, ranges)
+			if took > mostCheckpoints {
+				t.Errorf("that is more than %d", mostCheckpoints)
+			}
+		})
+	}
+}
+
+func checkpointsToCopy(t *testing.T, records record.Batch, ranges int) uint64 {
+	c := newCellWith(t, records, len(records)/ranges)
+	c.forgetThePast()
+	began := c.certified()
+	c.awaitCurrent(c.add("c1", habit{flushEvery: 10}))
+	took := c.certified() - began
+	t.Logf("%d ranges took %d checkpoints", ranges, took)
+	return took
 }
 
 // The state is several sweeps long, and each of them ends at one of the longest keys.

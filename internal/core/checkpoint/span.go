@@ -20,10 +20,12 @@ const (
 	sharedTable     = 'n'
 	backlinkTable   = 'p'
 	parentTable     = 'q'
+	trashTable      = 't'
 	xattrTable      = 'x'
 	largeValueTable = 'y'
 
-	numberedKeyBytes = 1 + 8
+	numberBytes      = 8
+	numberedKeyBytes = 1 + numberBytes
 	maxKeyBytes      = meta.MaxTrashKey
 )
 
@@ -37,12 +39,6 @@ func (s span) endsAfter(key []byte) bool { return len(s.end) == 0 || bytes.Compa
 
 func numberedKey(table byte, number uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{table}, number)
-}
-
-func keyNumber(key []byte) uint64 {
-	var head [numberedKeyBytes]byte
-	copy(head[:], key)
-	return binary.BigEndian.Uint64(head[1:])
 }
 
 // scan returns a span's records until they fill limit bytes, and the first key left out.

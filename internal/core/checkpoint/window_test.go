@@ -154,3 +154,7 @@ func TestAResyncOverASlowWireKeepsWhatArrives(t *testing.T) {
 		}
 	}
 }
+
+func keyNumber(key []byte) uint64 {
+	return ruler{prefix: key[:1], digits: everyByte(), width: numberBytes}.number(key)
+}
