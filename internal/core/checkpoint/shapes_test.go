@@ -47,7 +47,7 @@ func TestAResyncCopiesEveryTableByRangesBetweenTheLongestKeys(t *testing.T) {
 	c.awaitCurrent(c.add("c1", habit{flushEvery: 1}))
 }
 
-// A lane copies one range in every three checkpoints, so a directory that had only one would take 300.
+// A lane copies at most one range in two checkpoints, so a directory that had only one would take 200.
 func TestOneHugeDirectoryIsCopiedBySeveralLanes(t *testing.T) {
 	const entries, ranges, mostCheckpoints = 10_000, 100, 100
 	for shape, name := range map[string]func(n int) string{

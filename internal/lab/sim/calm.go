@@ -59,6 +59,7 @@ func (w *world) awaitCalm() {
 			atLimit = ailment
 		}
 	}
+	w.result.LongestRecovery = max(w.result.LongestRecovery, ailingAt-w.storm.ends)
 	if atLimit != "" && w.broken == nil {
 		w.violate(Recovers, "%s after %v, and the cell is whole only after %v", atLimit, recoveryLimit, ailingAt-w.storm.ends)
 		w.broken.OnlyLate = true

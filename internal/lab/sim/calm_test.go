@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// Only a late cell may be listed in slowSeeds, so a stuck one must not pass for late.
+// A late cell and a stuck one have different causes, so the violation tells which it was.
 func TestALateCellFailsAndIsToldFromAStuckOne(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {

@@ -61,6 +61,8 @@ func (v *Violation) Error() string {
 // Result says what a run did.
 type Result struct {
 	Simulated time.Duration
+	// LongestRecovery is the longest time from the end of the faults until the cell was whole.
+	LongestRecovery time.Duration
 	// Fingerprint covers the time of every event and the hash of every round.
 	Fingerprint uint64
 	// Counts has the faults by name, the ejections by reason, and the replies checked.

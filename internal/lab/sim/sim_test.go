@@ -3,12 +3,10 @@ package sim
 import (
 	"bytes"
 	"context"
-	"errors"
 	"flag"
 	"regexp"
 	"runtime"
 	"runtime/debug"
-	"slices"
 	"testing"
 )
 
@@ -26,17 +24,6 @@ func TestMachineSeeds(t *testing.T) { sweep(t, RunMachines) }
 
 func TestEvasionSeeds(t *testing.T) { sweep(t, RunEvasions) }
 
-// slowSeeds show the known issue RS1, by the name of their sweep: rebuilds are so slow
-// that the cell is whole only after recoveryLimit. They are excused nothing else.
-var slowSeeds = map[string]struct {
-	run   Runner
-	seeds []uint64
-}{
-	"TestMoreMonitors": {RunMoreMonitors, []uint64{46, 382}},
-	"TestMachineSeeds": {RunMachines, []uint64{421}},
-	"TestEvasionSeeds": {RunEvasions, []uint64{320}},
-}
-
 func sweep(t *testing.T, run Runner) {
 	defer debug.SetGCPercent(debug.SetGCPercent(400))
 	count := *seeds
@@ -48,17 +35,14 @@ func sweep(t *testing.T, run Runner) {
 	var total Result
 	Sweep(ctx, run, 1, count, func(result Result, err error) {
 		total.Add(result)
-		v, is := errors.AsType[*Violation](err)
-		if is && v.OnlyLate && slices.Contains(slowSeeds[t.Name()].seeds, v.Seed) {
-			t.Logf("seed %d fails as expected, by the known issue RS1", v.Seed)
-		} else if err != nil {
+		if err != nil {
 			t.Error(err)
 			if *firstOnly && regexp.MustCompile(`broke "(`+*awaited+`)`).MatchString(err.Error()) {
 				stop()
 			}
 		}
 	})
-	t.Logf("%d seeds, %v simulated: %v", count, total.Simulated, total.Counts)
+	t.Logf("%d seeds, %v simulated, whole after at most %v: %v", count, total.Simulated, total.LongestRecovery, total.Counts)
 	if total.Counts["reads"] == 0 || total.Counts["writes"] == 0 || total.Counts["expiries"] == 0 {
 		t.Error("the oracle had nothing to check")
 	}

@@ -38,6 +38,7 @@ func (r *Result) Add(other Result) {
 		r.Counts = map[string]int{}
 	}
 	r.Simulated += other.Simulated
+	r.LongestRecovery = max(r.LongestRecovery, other.LongestRecovery)
 	for what, n := range other.Counts {
 		r.Counts[what] += n
 	}
