@@ -230,7 +230,7 @@ func (mgr *Manager) askForRanges() {
 	} else if checkpoint < r.askedFor || checkpoint == r.askedFor && !r.freed {
 		return
 	}
-	if mgr.applied < mgr.tornUntil || mgr.applied+rangeLag < mgr.certified || mgr.certified < mgr.logged {
+	if mgr.applied < mgr.tornUntil || mgr.applied+rangeLag < mgr.certified || mgr.certified < mgr.logged || mgr.view.SuccessorFirst {
 		return
 	}
 	if checkpoint != r.askedFor {

@@ -351,6 +351,9 @@ func (g *Gate) Waits() bool { return g.floor.over > 0 || g.floor.urgentOver > 0 
 // Starved reports whether it does so because it cannot do its rated load.
 func (g *Gate) Starved() bool { return g.floor.sinceShortfall < lingerTicks }
 
+// Busy reports whether it has little capacity to spare.
+func (g *Gate) Busy() bool { return g.usedPercent() >= wire.BusyPercent }
+
 // Budget is what the gateways go by.
 func (g *Gate) Budget() *wire.Budget {
 	budget := &wire.Budget{

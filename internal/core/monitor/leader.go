@@ -248,7 +248,7 @@ func (l *leader) tick() {
 	l.dating.read(l.env.Self().ID, l.env.Wall().UnixNano())
 	l.tickCheck()
 	if (!l.stalled() || l.plods()) && l.check.Passed() {
-		l.control.Tick(l.obligations, judge.Strain{Waits: l.gate.Waits(), Starved: l.gate.Starved()})
+		l.control.Tick(l.obligations, judge.Strain{Waits: l.gate.Waits(), Starved: l.gate.Starved(), Busy: l.gate.Busy()})
 	}
 	l.roundDue = l.roundDue || l.ticks-l.proposedAt >= l.idleGap()
 	l.tickTimers()

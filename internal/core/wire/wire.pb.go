@@ -7809,9 +7809,11 @@ type View struct {
 	// The id of the last round's era.
 	Era uint64 `protobuf:"fixed64,540,opt,name=era,proto3" json:"era,omitempty"`
 	// Always set. Without it, a gateway of 0.6.0 takes the leader for one that heeds no Submission.term.
-	BindsTerms    bool `protobuf:"varint,820,opt,name=binds_terms,json=bindsTerms,proto3" json:"binds_terms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BindsTerms bool `protobuf:"varint,820,opt,name=binds_terms,json=bindsTerms,proto3" json:"binds_terms,omitempty"`
+	// Set for a second after a busy cell has lost a holder. Work that can wait leaves the machines to its successor.
+	SuccessorFirst bool `protobuf:"varint,862,opt,name=successor_first,json=successorFirst,proto3" json:"successor_first,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *View) Reset() {
@@ -8050,6 +8052,13 @@ func (x *View) GetEra() uint64 {
 func (x *View) GetBindsTerms() bool {
 	if x != nil {
 		return x.BindsTerms
+	}
+	return false
+}
+
+func (x *View) GetSuccessorFirst() bool {
+	if x != nil {
+		return x.SuccessorFirst
 	}
 	return false
 }
@@ -9605,7 +9614,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"keep_bytes\x18\xa2\a \x01(\x04H\x01R\tkeepBytes\x88\x01\x01\x12*\n" +
 	"\x10founding_unnoted\x18\xdd\v \x01(\bR\x0ffoundingUnnotedB\r\n" +
 	"\v_room_bytesB\r\n" +
-	"\v_keep_bytes\"\xf3\a\n" +
+	"\v_keep_bytes\"\x9d\b\n" +
 	"\x04View\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -9642,7 +9651,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\tunchecked\x18\xbf\x05 \x03(\v2\x1a.ledgerline.wire.UncheckedR\tunchecked\x12\x11\n" +
 	"\x03era\x18\x9c\x04 \x01(\x06R\x03era\x12 \n" +
 	"\vbinds_terms\x18\xb4\x06 \x01(\bR\n" +
-	"bindsTermsJ\x04\bR\x10SJ\x06\b\xa5\x02\x10\xa6\x02\"\x9d\x04\n" +
+	"bindsTerms\x12(\n" +
+	"\x0fsuccessor_first\x18\xde\x06 \x01(\bR\x0esuccessorFirstJ\x04\bR\x10SJ\x06\b\xa5\x02\x10\xa6\x02\"\x9d\x04\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x1c.ledgerline.wire.Member.RoleR\x04role\x122\n" +

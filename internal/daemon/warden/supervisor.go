@@ -188,6 +188,7 @@ func (sv *supervisor) run(ctx context.Context) {
 			sv.recordFailedStart(ctx, err)
 		}
 		sv.leaveBadSectors()
+		sv.awaitSuccessor(ctx)
 		if sv.failures > 1 {
 			select {
 			case <-time.After(min(firstBackoff<<min(sv.failures-2, 16), lastBackoff)):

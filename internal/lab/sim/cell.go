@@ -48,6 +48,9 @@ type site struct {
 	faults []fault.Setting
 	// reports are those that a warden has from the monitors.
 	reports disposal.Reports
+	// view is the last that a warden has had, at viewAt.
+	view   *wire.View
+	viewAt time.Duration
 	// choice is a warden's, or nil if it has no layouts.
 	choice *layout.Choice
 	stores

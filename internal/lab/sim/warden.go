@@ -21,6 +21,8 @@ const (
 	diskFailuresForDamage = 35
 	firstBackoff          = 50 * time.Millisecond
 	lastBackoff           = 2 * time.Second
+	leaderSilence         = 300 * time.Millisecond
+	successorCheck        = 20 * time.Millisecond
 )
 
 // ward is what a warden knows of a node. It is lost with the machine's power.
@@ -122,8 +124,18 @@ func (w *world) mourn(p *process, err error) {
 			s.disk = newDisk()
 		}
 		d.report()
-		d.startSoon(s, backoff)
+		d.restart(s, backoff, w.now+wire.SuccessorsSecond)
 	})
+}
+
+// restart lets a successor come first, up to a deadline.
+func (d *warden) restart(s *site, backoff, deadline time.Duration) {
+	isFresh := d.w.now-d.site.viewAt <= leaderSilence
+	if s.Kind == node.Executor && isFresh && d.w.now < deadline && d.site.view.DelaysRestart(s.ID, s.instance) {
+		d.after(successorCheck, func() { d.restart(s, backoff, deadline) })
+		return
+	}
+	d.startSoon(s, backoff)
 }
 
 // crashesAllowed gives a full or failing disk as long to heal as a real warden does, which is longer than a storm.
@@ -155,6 +167,9 @@ func (d *warden) report() {
 
 // Receive carries out the directives that a majority of the monitors report.
 func (d *warden) Receive(from *node.Peer, m *wire.Message) {
+	if view := m.GetView(); view != nil {
+		d.site.view, d.site.viewAt = view, d.w.now
+	}
 	report := m.GetDisposalReport()
 	if report == nil {
 		return

@@ -367,6 +367,7 @@ func (c *Certifier) replayableFrom(added ...*wire.Dissent) uint64 {
 
 // Replay returns the one that an executor is to make now, or nil. It leaves the processors to
 // the third seat's successor, if it has one and that has not been outvoted as well, for the first 5 s that a vote is missing.
+// A successor may vote at once, but is still cold, so in a busy cell it has a second in any case.
 func (c *Certifier) Replay(executor string) *wire.Replay {
 	s := c.state
 	d := s.NextReplay(executor)
@@ -377,7 +378,9 @@ func (c *Certifier) Replay(executor string) *wire.Replay {
 	challenged := slices.ContainsFunc(s.Seats[wire.SeatCount:], func(seat *wire.Seat) bool { return !seat.Empty() })
 	outvotedSince := slices.ContainsFunc(s.Dissents, func(later *wire.Dissent) bool { return later.Serial > d.Serial && later.Outvoted() })
 	waited := d.CheckOf(executor).Recalls > 0 || c.hasWaited(d, replayDelay) || s.Certified >= s.Agreed+replayDelay
-	if !begun && c.judge.Voting() < wire.SeatCount && challenged && !outvotedSince && !waited {
+	// Rounds that are in dispute must not lose any of the time in which they can be replayed.
+	yields := c.judge.Voting() < wire.SeatCount && challenged || c.judge.SuccessorFirst() && !d.NeedsProof && !d.Outvoted()
+	if !begun && yields && !outvotedSince && !waited {
 		return nil
 	}
 	return &wire.Replay{Serial: d.Serial, Base: d.BaseOf(executor), Round: d.Round, Question: d.Question, LastRound: s.Checkpoint(d.Through).Round}

@@ -20,7 +20,7 @@ func (c *Control) View() *wire.View {
 		Round: s.Round, Epoch: s.Epoch, Seats: slices.Clone(s.Seats), WallTime: s.WallTime, LeaseTime: s.LeaseTime,
 		Certified: s.Certified, Trimmed: s.Trimmed, Forgotten: s.Forgotten(),
 		Trusted: s.Trusted, Quarantined: s.Quarantined, Counters: proto.CloneOf(s.Counters),
-		Voting: c.Judge.Voting(), Alarms: c.alarmsRaised(), Unchecked: s.Unchecked,
+		Voting: c.Judge.Voting(), SuccessorFirst: c.Judge.SuccessorFirst(), Alarms: c.alarmsRaised(), Unchecked: s.Unchecked,
 	}
 	for _, id := range c.cell.Gateways {
 		member := &wire.Member{Id: id, Process: c.census.Of(id).Process}

@@ -34,10 +34,13 @@ type Obligations interface {
 	Reports(*wire.Seat) (delivered, due uint64)
 }
 
-// Strain is load control's word on the cell. No liar can bring about either part.
+// Strain is load control's word on the cell.
 type Strain struct {
 	// Waits says that it is full, and waits for those that trail. Starved says that it cannot even do its rated load.
+	// No liar can bring about either.
 	Waits, Starved bool
+	// Busy says that it has little capacity to spare.
+	Busy bool
 }
 
 // obligationNames are for messages, in the order of tenure.omissions.

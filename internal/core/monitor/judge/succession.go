@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"slices"
 	"time"
 
 	"ledgerline/internal/core/node"
@@ -24,6 +25,8 @@ type succession struct {
 	// variant is the ejected one's.
 	variant     string
 	from, until node.Ticks
+	// firstUntil ends the time in which the successor comes first.
+	firstUntil node.Ticks
 	// faltered is set once the successor has been behind.
 	faltered, trails bool
 }
@@ -34,7 +37,10 @@ func (j *Judge) beginSuccessions(entry *wire.Control) {
 		for seat, t := range j.holders() {
 			if t != nil && t.Executor == e.Executor {
 				owed := node.Ticks(time.Duration(e.OwedMs) * time.Millisecond / node.Tick)
-				j.successions[seat] = succession{variant: t.Variant, from: j.now - owed + unaidedTicks, until: j.now + successionTicks}
+				j.successions[seat] = succession{
+					variant: t.Variant, from: j.now - owed + unaidedTicks, until: j.now + successionTicks,
+					firstUntil: j.now + node.Ticks(wire.SuccessorsSecond/node.Tick),
+				}
 			}
 		}
 	}
@@ -82,6 +88,24 @@ func (j *Judge) successor(seat int, ejected string) (successor *tenure) {
 func (j *Judge) SuccessorTrails() bool {
 	for _, s := range j.successions {
 		if s.trails {
+			return true
+		}
+	}
+	return false
+}
+
+// SuccessorFirst reports whether replays, resyncs and restarts should leave the machines to an ejected holder's
+// successor. They do not once the majority is in doubt, or the successor is not heard, since they may then be needed.
+func (j *Judge) SuccessorFirst() bool {
+	if !j.busy || j.Seated() < wire.SeatCount-1 || j.Stalled() >= BehindTicks/2 {
+		return false
+	}
+	for seat, s := range j.successions {
+		succeeds := func(t *tenure) bool {
+			isFor := t != nil && (t == j.tenures[seat] || j.tenures[seat] == nil && !j.state.Holds(t.Executor) && int(t.Challenges) == seat)
+			return isFor && j.census.Silence(t.Executor) < BehindTicks/2
+		}
+		if j.now < s.firstUntil && slices.ContainsFunc(j.tenures, succeeds) {
 			return true
 		}
 	}
