@@ -18,8 +18,6 @@ const (
 
 var errBacklog = fmt.Errorf("%w: this client has too many requests outstanding", meta.Overloaded)
 
-var errSwamped = fmt.Errorf("%w: the gateway is too far behind with this client's requests", meta.Overloaded)
-
 // cell is a client's connection to one cell: the requests that await an answer,
 // the links to its gateways (links.go), and the choice of the one that serves them (choice.go).
 //
@@ -172,8 +170,6 @@ func (c *cell) startWith(router router, session *cellSession, request *meta.Requ
 		err = ErrClosed
 	case len(c.calls) >= meta.Allowance(r.Op, maxCalls) || c.callBytes >= meta.Allowance(r.Op, maxCallBytes):
 		err = errBacklog
-	case c.link != nil && c.link.isSwamped() && !r.Op.IsUrgent():
-		err = errSwamped
 	default:
 		return c.add(router, session, &r, done)
 	}

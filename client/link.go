@@ -17,8 +17,6 @@ const (
 	// It answers pings however slow its cell is.
 	pingAfter   = 500 * time.Millisecond
 	silentAfter = time.Second
-	// mostGivenUp is far more than the few long requests that can outlast a client's patience.
-	mostGivenUp = 1024
 )
 
 // link is one bare pipeline to one gateway. It has a goroutine that receives, and
@@ -42,6 +40,7 @@ type link struct {
 	sending  bool
 	// givenUp counts the replies that it still owes to calls which waited all their patience for their first.
 	givenUp int
+	intake  intake
 	// refusingUntil is calmAfter past its last meta.Overloaded.
 	refusingUntil time.Duration
 	// framedAt is when calls were last sent, and heardAt when a frame last came.
@@ -75,11 +74,6 @@ func newLink(gateway int, conn net.Conn, s *socket) *link {
 }
 
 func (l *link) isSilent() bool { return l.silence >= silentAfter }
-
-// isSwamped reports whether the gateway is still working through requests that nobody waits for. It reads more slowly than
-// it is sent to, so even its refusals come too late, and each new request would only add to that (journal/rare-failures.md).
-// A gateway that has stopped is another matter: only calls make a client leave it.
-func (l *link) isSwamped() bool { return l.givenUp > mostGivenUp && now()-l.heardAt < silentAfter }
 
 func signal(c chan<- struct{}) {
 	select {
@@ -123,6 +117,7 @@ func (c *cell) take(l *link, kind api.Kind, body []byte) {
 		l.silence = 0
 		l.cutOff = kind == api.KindCutOff
 		c.takeReplies(l, body)
+		c.resume(l)
 		c.sweepIfIdle()
 	case api.KindReceipt:
 		c.takeReceipt(body)
@@ -148,6 +143,7 @@ func (c *cell) takeReplies(l *link, items []byte) {
 		}
 		items = rest
 		code := meta.Code(reply[0])
+		l.intake.count(code, at)
 		l.asked = l.asked && !isFromCell(code)
 		// Each frame's items are freshly allocated, and nothing changes them.
 		text := unsafe.String(&reply[0], len(reply))

@@ -204,6 +204,7 @@ func (c *cell) sweep() {
 		}
 		return true
 	})
+	c.refuseHeldBack(at)
 	c.unsent.trim(c.calls)
 	c.sweeping = false
 	if len(c.calls) > 0 {

@@ -70,10 +70,14 @@ func (c *cell) nextFor(l *link) *call {
 		return c.unsent.urgent.first(c.calls)
 	case l != c.link:
 		return nil
-	case c.bypass.link != nil:
-		return c.unsent.others.first(c.calls)
+	case c.bypass.link == nil && c.unsent.urgent.first(c.calls) != nil:
+		return c.unsent.urgent.first(c.calls)
 	}
-	return c.unsent.first(c.calls)
+	k := c.unsent.others.first(c.calls)
+	if l.holdsBack(k) {
+		return nil
+	}
+	return k
 }
 
 // wakeSender is for use under the cell's lock.

@@ -30,8 +30,8 @@ func TestCallsAreRefusedForAGatewayThatCannotEvenReadThem(t *testing.T) {
 		b.set(0, manner{reading: 2 * time.Millisecond})
 		refused, lost := b.failuresOf(1500, 20*time.Second)
 		t.Logf("%d calls were refused, and %d lost", refused, lost)
-		if refused < 2*lost {
-			t.Error("most should be refused")
+		if refused == 0 || lost > 0 {
+			t.Error("all that it could not read in time should be refused")
 		}
 		time.Sleep(10 * time.Second)
 		refused, lost = b.failuresOf(400, 2*time.Second)

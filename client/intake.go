@@ -1,0 +1,69 @@
+package client
+
+import (
+	"fmt"
+	"time"
+
+	"ledgerline/meta"
+)
+
+// A gateway that is short of processor time may read far more slowly than it is sent to. A write that lies in the sockets
+// until its patience is over has an unknown outcome, though the gateway would have refused it. So a link carries no more
+// than its gateway has lately answered. The other calls stay here, where they can still be refused (journal/bugs/J86-a-starved-gateway.md).
+
+const (
+	// A link may be owed as many replies as it has had in one to two intakeSpans, and at least leastOwed.
+	leastOwed  = 1024
+	intakeSpan = time.Second
+	// longestHeld is how long a call waits for that, which is as long as it would in a gateway's queue.
+	longestHeld = time.Second
+)
+
+var errSwamped = fmt.Errorf("%w: the gateway is too far behind with this client's requests", meta.Overloaded)
+
+// intake counts a link's replies since a time, and in the span before. It moves on only when some come, so a stall does not shrink it.
+type intake struct {
+	since            time.Duration
+	replies, earlier int
+	// servedAt is when a reply last showed that the cell is at work.
+	servedAt time.Duration
+}
+
+func (i *intake) count(code meta.Code, at time.Duration) {
+	switch age := at - i.since; {
+	case age >= 2*intakeSpan:
+		i.since, i.replies, i.earlier = at, 0, 0
+	case age >= intakeSpan:
+		i.since, i.replies, i.earlier = at, 0, i.replies
+	}
+	i.replies++
+	if isFromCell(code) {
+		i.servedAt = at
+	}
+}
+
+// holdsBack reports whether a call, which may be nil, must wait for replies. One that may have taken effect has nothing to gain by that.
+func (l *link) holdsBack(k *call) bool {
+	return k != nil && !k.unresolved && l.inFlight+l.givenUp >= max(leastOwed, l.intake.replies+l.intake.earlier)
+}
+
+// resume sends the calls that replies have made room for.
+func (c *cell) resume(l *link) {
+	if l == c.link && c.unsent.others.len() > 0 {
+		c.dispatch()
+	}
+}
+
+// refuseHeldBack is part of each sweep. While the cell answers nothing it is not overloaded, and the calls keep their patience.
+func (c *cell) refuseHeldBack(at time.Duration) {
+	if c.link == nil || at-c.link.intake.servedAt > longestHeld/2 {
+		return
+	}
+	for {
+		k := c.unsent.others.first(c.calls)
+		if !c.link.holdsBack(k) || at-k.startedAt < longestHeld {
+			return
+		}
+		c.fail(k, errSwamped)
+	}
+}
