@@ -63,7 +63,7 @@ type link struct {
 
 // newLink takes a connection and the socket beneath it.
 func newLink(gateway int, conn net.Conn, s *socket) *link {
-	l := &link{gateway: gateway, conn: conn, socket: s, refusingUntil: now(), frames: api.BareReader{From: conn, MaxBodyBytes: api.MaxReplyFrameBytes}}
+	l := &link{gateway: gateway, conn: conn, socket: s, refusingUntil: now(), intake: intake{since: now()}, frames: api.BareReader{From: conn, MaxBodyBytes: api.MaxReplyFrameBytes}}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	openLinks.Add(1)
 	context.AfterFunc(l.ctx, func() {

@@ -44,6 +44,7 @@ type cell struct {
 	certificates       []*wire.Certificate
 	states             []record.Batch
 	forgotten, trimmed uint64
+	successorFirst     bool
 	// rangeBytes is for the executors that start from now on. If 0, it is the constant.
 	rangeBytes int
 	// afterJob, unless nil, is called each time that a worker has finished a job.
@@ -186,7 +187,7 @@ func (c *cell) run(ticks node.Ticks) {
 
 // announce sends the view, and the certificates that each executor wants.
 func (c *cell) announce() {
-	view := &wire.View{Leader: leader.ID, Certified: c.certified(), Forgotten: c.forgotten, Trimmed: c.trimmed}
+	view := &wire.View{Leader: leader.ID, Certified: c.certified(), Forgotten: c.forgotten, Trimmed: c.trimmed, SuccessorFirst: c.successorFirst}
 	for _, e := range c.executors {
 		self := e.env.Self()
 		member := &wire.Member{Id: self.ID, Variant: self.Variant, Decommissioned: e.decommissioned, HeldAt: e.heldAt, Process: e.process}

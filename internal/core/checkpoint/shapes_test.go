@@ -96,6 +96,20 @@ func TestTablesWithSeveralFieldsInAKeyAreCopiedBySeveralLanes(t *testing.T) {
 	}
 }
 
+func TestAResyncAsksForNothingWhileASuccessorComesFirst(t *testing.T) {
+	c := newCell(t, "a1", "b1")
+	c.forgetThePast()
+	c.successorFirst = true
+	e := c.add("c1", habit{flushEvery: 1})
+	c.churn(20)
+	status := e.status()
+	if status.Phase != wire.Status_REBUILDING || status.Progress.GetRecords() > 0 {
+		t.Errorf("it did not wait: %v", status)
+	}
+	c.successorFirst = false
+	c.awaitCurrent(e)
+}
+
 func checkpointsToCopy(t *testing.T, records record.Batch, ranges int) uint64 {
 	c := newCellWith(t, records, len(records)/ranges)
 	c.forgetThePast()

@@ -35,3 +35,22 @@ func TestThreeVoteSoonThoughEverySuccessorIsTooColdForTheLoad(t *testing.T) {
 		c.runUntil(c.now + 3*time.Second)
 	})
 }
+
+func TestAKilledHolderOfABusyCellRestartsOnlyAfterItsSuccessorsSecond(t *testing.T) {
+	const offered, span = 8000, 6 * time.Second
+	stage(t, func(c cast) {
+		c.offer("load", offered, span)
+		c.runUntil(c.now + span/2)
+		killed, killedAt := c.seats[0], c.now
+		c.trouble(span, killed)
+		killed.running.kill(nil)
+		for c.broken == nil && killed.running == nil {
+			c.runUntil(c.now + successorCheck)
+		}
+		took := c.now - killedAt
+		if took < wire.SuccessorsSecond*9/10 || took > wire.SuccessorsSecond*12/10 {
+			c.violate(Restored, "it was started again after %v", took)
+		}
+		c.runUntil(c.now + span)
+	})
+}

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"testing"
 
 	"ledgerline/internal/core/node"
@@ -19,6 +20,43 @@ func TestOnlyAnotherVariantsSuccessorIsWaitedForAndNotForLong(t *testing.T) {
 		}
 		if waited != want || c.judge.SuccessorTrails() {
 			t.Errorf("%s was waited for: %v, and still is: %v", successor, waited, c.judge.SuccessorTrails())
+		}
+	}
+}
+
+func TestAnUndisputedReplayWaitsASecondForTheSuccessorOnlyInABusyCell(t *testing.T) {
+	for _, busy := range []bool{true, false} {
+		c := cellOf(t, fourVariants, "run 2s", "c1: become hung", "run 300ms")
+		c.strain.Busy = busy
+		c.obey(t, "c1: crash", "round")
+		var waited node.Ticks
+		asked := func(m *wire.Member) bool { return m.Replay != nil }
+		for ; !slices.ContainsFunc(c.control.View().Members, asked) && waited < 5*node.Second; waited++ {
+			c.run(1)
+		}
+		if waited > node.Second+node.Tenth || (waited > node.Second-node.Tenth) != busy || c.control.View().SuccessorFirst {
+			t.Errorf("busy %v: the first replay began after %v: %s", busy, waited.Duration(), c.status())
+		}
+	}
+}
+
+func TestNothingWaitsForASuccessorThatIsLackingOrForAMajority(t *testing.T) {
+	for name, test := range map[string]struct {
+		executors, fault string
+		waits            bool
+	}{
+		"one holder is lost":  {fourVariants, "c1: crash", true},
+		"two are lost":        {fourVariants, "b1 c1: crash", false},
+		"there is no standby": {"a1 b1 c1", "c1: crash", false},
+	} {
+		c := cellOf(t, test.executors, "run 2s")
+		c.strain.Busy = true
+		c.obey(t, "run 100ms", test.fault)
+		for len(c.state.Ejections) == 0 {
+			c.obey(t, "round")
+		}
+		if c.control.View().SuccessorFirst != test.waits {
+			t.Errorf("%s: work waits: %v: %s", name, !test.waits, c.status())
 		}
 	}
 }
