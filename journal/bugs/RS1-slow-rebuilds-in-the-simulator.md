@@ -1,6 +1,6 @@
 # RS1: slow rebuilds in the simulator
 
-Still open. [rules-7](../rules-7.md) has its beginning, and three changes of the resync that gained nothing.
+Mended, as [the last section](#the-cause-and-the-cure) tells. [rules-7](../rules-7.md) has its beginning, and three changes of the resync that gained nothing.
 
 **How it showed again.** The model moved to rules 8, and the core lost reads in rounds, demotion and the migration. That changed every seed's course.
 The two listed seeds (67 and 490 of `TestSeeds`) passed, and four others missed the 45 s for a return to full health.
@@ -35,8 +35,39 @@ Of 700 seeds each of `--more-monitors` and `--machines`, the 241 with ranges of 
 
 So about one seed in 400 of these three sweeps is late in either version, and any change of the schedules is likely to move the list.
 
-**Why it is not mended.** Neither wait is needless: a corrupted store must be rebuilt, and B's rule keeps the last copies. Two cures are left, and neither was tried.
+**Why it was not mended at first.** Neither wait is needless: a corrupted store must be rebuilt, and B's rule keeps the last copies. Two cures are left, and neither was tried.
 One is a resync that needs fewer checkpoints for a small state. The other is to audit a store's ranges while it is half built, which would end A's first rebuild early. Both change the trusted core.
 
 **What changed.** A listed seed used to be excused any failure to recover, so it could have hidden a stuck cell. A cell that misses the 45 s still fails, but is now watched for 45 s more,
 and the violation says when it became whole. Only that kind is excused, and only for a listed seed of its own sweep. `TestALateCellFailsAndIsToldFromAStuckOne` checks the difference.
+
+## The cause and the cure
+
+A trace of every range of one rebuild showed where its 39 s went. Ten went to all tables but the trash, and 29 to the trash, which for long stretches had one to four lanes. A lane copies one range in three checkpoints.
+The ruler that guesses where to split a lane read everything after a key's first number as a name, in the base of the few bytes that it had seen. A version is a binary number, so nearly every guess lay past the last key.
+So it was no quirk of the simulator. A large trash, or one feed's events, would have gone at as little as 8 MB a second in a real cell.
+
+These are the checkpoints that 200 ranges take in `checkpoint`'s tests, as each change was added. The least possible is 25.
+
+| | One feed's events | One file, saved often | Five such files | Many files in the trash | 100 ranges of one directory |
+|---|---|---|---|---|---|
+| Before | 300 | 131 | 152 | 108 | 38 to 41 |
+| The ruler knows a key's fields, and what follows a field gets its own lane | 60 | 65 | 71 | 99 | 38 to 41 |
+| A lane whose range came promptly goes on within the same checkpoint | 50 | 53 | 58 | 72 | 33 to 35 |
+| Lanes take turns, and are not served in key order | 50 | 52 | 58 | 71 | 32 to 33 |
+| Guesses begin with two, and double while they fall short | 48 | 49 | 50 | 68 | 32 to 36 |
+
+The last matters most where rebuilds share their sources, since an empty lane takes as much of a source's turn as a full one. In twelve slow seeds the mean rebuild took 20.6, 17.4, 17.6 and 10.4 s with those four rows.
+Any change moves a seed's course, so these are rough.
+
+| Seconds until whole, in 157 new seeds with ranges of 600 bytes | Mean | Median | 90th percentile | 97th | Longest |
+|---|---|---|---|---|---|
+| Before | 11.7 | 7.5 | 27.4 | 31.6 | 33.3 |
+| After | 8.0 | 4.0 | 20.6 | 22.8 | 28.7 |
+
+In 168 further seeds the longest was 25.5 s. The four listed seeds take 22 to 23 s. No seed is excused any more, and each sweep logs its longest recovery.
+
+**Tried, and not kept.** Joining the guessed lanes after an empty one gained two checkpoints at most. Always four guesses, or only as many as no waiting lane would use, made large tables slower by up to a half.
+Having a source name real keys to split at was weighed on paper. It needs a new message, and lets a liar fill the lanes with empty ones.
+
+**What remains.** The slowest seed had four rebuilds at once from two sources, since the others were still avoided for their faults in the storm. A third to a half of all ranges are still empty at this size.
