@@ -16,12 +16,16 @@ import (
 
 // process is one instance of a node, and its node.Env.
 type process struct {
-	w        *world
-	site     *site
-	self     *node.Peer
-	instance uint64
-	bornAt   time.Duration
-	log      *slog.Logger
+	// journaled is the hash of the last round that the oracle has found in its journal.
+	journaled []byte
+	// journalRotted says that the storm has turned a bit there, which may hide the records that it syncs after that one.
+	journalRotted bool
+	w             *world
+	site          *site
+	self          *node.Peer
+	instance      uint64
+	bornAt        time.Duration
+	log           *slog.Logger
 
 	actor    node.Actor
 	injector *fault.Injector

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"ledgerline/internal/core/node"
@@ -294,7 +295,11 @@ func (s *storm) harmDisk(target *site) {
 	s.trouble(0, target)
 	switch {
 	case !s.wipesOnly && s.oneIn(3):
-		s.announce(0, "corruption of %q on %v", target.disk.Corrupt(s.random), target)
+		name := target.disk.Corrupt(s.random)
+		s.announce(0, "corruption of %q on %v", name, target)
+		if target.running != nil && strings.HasPrefix(name, journalDir+"/") {
+			target.running.journalRotted = true
+		}
 		if s.oneIn(2) {
 			s.stop(target)
 		}

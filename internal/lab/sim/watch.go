@@ -113,7 +113,7 @@ func (o *oracle) replied(from *process, to *site, replies *wire.Replies) {
 			continue
 		}
 		b.ballots = append(b.ballots, ballot{from.site, slices.Collect(wire.Items(reply.Replies))})
-		if !from.site.lied && !b.calls[0].Op.IsRead() && !from.site.disk.Holds("journal", reply.RoundHash) {
+		if !from.site.lied && !b.calls[0].Op.IsRead() && !from.hasJournaled(reply.RoundHash) {
 			o.w.violate(Durable, "%s answered a write before round %d was synced to its journal", from.self.ID, reply.Round)
 		}
 	}

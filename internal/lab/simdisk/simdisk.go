@@ -149,6 +149,17 @@ func (d *Disk) Backup() *Disk {
 	return backup
 }
 
+// Synced returns a disk with what has been synced of one folder. Nothing that is done to it changes this one's course.
+func (d *Disk) Synced(dir string) *Disk {
+	synced := New(d.segmentBytes)
+	for name, f := range d.files {
+		if within(name, dir) {
+			synced.files[name] = &file{disk: synced, name: name, cached: bytes.Clone(f.durable)}
+		}
+	}
+	return synced
+}
+
 // Corrupt turns over one synced bit, if there is any, and names its file.
 func (d *Disk) Corrupt(random *rand.Rand) (name string) {
 	files := slices.DeleteFunc(d.inOrder(), func(f *file) bool { return len(f.durable) == 0 })
