@@ -53,6 +53,7 @@ index, the filters, the merging and the checksums are all mine, and SQLite only 
 ## The store
 
 It is an indexed sequential file. A table is divided into sections of about 4 MB, each with a primary area, **one** overflow area, and pending rows in memory that are saved every 10 s.
+(The last section of this file changes when they are saved, their share of memory, `Close`, and the overflows of the trash.)
 Memory holds each area's fences and a Bloom filter. So a row is one read, a missing row none, and a page of a listing two at most, however the tree was written.
 
 | Option | Why not |
@@ -341,3 +342,66 @@ I expected the same of a reach, and was wrong. It passes one run of deletions in
 
 Giving every owner that many would have made each write into a surveyed directory look through six times as many, and let 1,024 owners take hundreds of megabytes. So only the latest 16 files that needed them have them.
 With more such files in turn, each is walked again until the store has been reorganised. A run of under 128 deletions is still stepped over each time.
+
+## Saving late, and a section at a time
+
+A copy wrote 169 bytes an operation under `ingest` and 372 under `sweep`, and the logs' syncs waited behind that. The aims were 90 and 230 in the steady state, as an even trickle.
+**They are met in the first minute and missed after it.** The steady state writes 42 to 59% less than it did.
+
+The gate ran each load for ten minutes with an eighth of its files, sessions and rate, and its checkpoints were recorded. They were replayed in simulated time into a store with an eighth of the memory, of the section's size and of the
+limits in bytes. So the figures are counts from a model at that scale, whose disk takes no time, and each is from one run. Padding weighs more there than at full size.
+
+| Bytes an operation | First minute, before | After | Minutes 5 to 10, before | After | Worst second, before | After |
+|---|---|---|---|---|---|---|
+| `ingest`, 2 GiB | 132 | 63 | 339 | 189 | 1,498 | 676 |
+| `ingest`, 7 GiB | 130 | 63 | 325 | 145 | 1,629 | 648 |
+| `sweep`, 2 GiB | 290 | 139 | 716 | 411 | 2,501 | 1,579 |
+| `sweep`, 7 GiB | 286 | 152 | 711 | 294 | 2,592 | 1,623 |
+
+Short runs had hidden half of the cost. The lasting rows of an operation take 96 bytes under `ingest` and 153 under `sweep` before they are packed, so the aims leave room to write each little more than once.
+
+- **A section is saved when its oldest unsaved row is 35 s old**, where all were saved together every 10 s. The oldest mark is that of the section that has waited longest. Each second the store works out the lowest even pace at which none would be late.
+- **A save is a rewrite if that carries no more old bytes than the copy would write.** New sections are then written once.
+- **Memory goes back from the ripest section**, and not the fullest: its memory, times its age, over its size on the disk.
+- **Pending rows may take three tenths of the memory**, less the outlines, with no cap. Rewrites begin at four fifths of that, so a stalled device leaves 2 GiB about five seconds of `sweep`.
+- **The trash has up to eight overflows** under rules 8. Its keys begin with an hour and then scatter, so it cost nearly as much as the entries. It is the only change of format.
+- A compaction no longer forgets which rows were saved. The catalog is written every 2 s, and not after every pass. `Close` rewrites only the sections for which that is cheap, and saves the others. These three were not measured apart.
+
+| One change taken out, or one more tried; the mean of all ten minutes | `ingest`, 2 GiB | 7 GiB | `sweep`, 2 GiB | 7 GiB |
+|---|---|---|---|---|
+| The old store | 286 | 276 | 608 | 592 |
+| The new one | 159 | 115 | 338 | 231 |
+| Saving within 10 s | 221 | 223 | | |
+| Saves are always copies | 173 | 130 | | |
+| The fullest section first | 177 | 117 | | |
+| One overflow for the trash, as under rules 7 | 174 | 123 | 428 | 252 |
+
+### What failed
+
+These trials saved within 40 s or 640 MiB, at which the new store wrote 155, 110, 338 and 237.
+
+- **Saving within 40 s** was given up. A standby applies an operation's changes in 1.2 µs, so applying 41 s again would take about 6 s.
+- **More overflows for entries.** Two took their bytes from about 110 to 97 under `ingest` with 2 GiB, and four to 87. Under `sweep` they went from 206 to 173 and 155. With 7 GiB they gained a tenth at most. Each costs a listing one more read, and the gate allows three.
+- **Rewriting in place of a copy up to three times the size** moved bytes from copies to spills, and gained nothing.
+- The trash's overflows first gained little, and I guessed that its sections split too soon. Tripling their size changed nothing. The test for a littered section took every row of an overflow for a possible deletion, even where none had come.
+- Sections of the trash that were cut together then reached their limit together, which made a second of 2,665 bytes an operation. Each now has a limit of its own.
+
+### What is left
+
+- With 7 GiB most rows are written as a copy, and later again to their pages. Only queries that read copies could spare that.
+- **A store far larger than its buffer writes much more.** With 72 MiB in the model, which stands for `sweep`'s tree at 170 million files and 8 GiB, minutes 5 to 10 took 970 bytes an operation, and `ingest` 495. At full size copies would add up to about 130.
+  The cost grows with the square root of the store over the buffer. More overflows for entries should be tried again there.
+- **Opening after a kill takes longer with much memory**: 0.6 to 0.9 processor seconds in the model with 7 GiB, so 5 to 7 at full size, shared among sixteen loaders. It was 2 to 3. With 2 GiB it is under 2.
+- Copies are not compressed, and that was not tried.
+
+### The processor, measured again
+
+Nothing was changed for it. Rounds and reads were recorded at up to 70,000 a second with 2 million files, and replayed on one thread with the store on tmpfs (noisy; two runs, the second with huge pages).
+
+| µs an operation | Plans of writes | Serial stage | Plans of reads | Reads | `Store.Apply` |
+|---|---|---|---|---|---|
+| `leases` | 3.4, 2.9 | 4.7, 3.4 | 2.1, 1.7 | 1.2, 1.1 | 0.4, 0.4 |
+| `ingest` | 3.7, 4.0 | 4.4, 4.3 | 2.4, 2.6 | 2.1, 2.2 | 0.5, 0.6 |
+| `rearrange` | 7.7, 7.2 | 4.3, 3.9 | 5.9, 5.4 | 4.3, 4.1 | 0.8, 0.8 |
+
+The aim of 2 µs for the serial stage is missed. Its profile is flat but for asking for memory, which is a quarter. Under `rearrange`, following the atlas and reading pages each take about a quarter of the plans, and listings nearly all of the reads.
