@@ -346,7 +346,7 @@ With more such files in turn, each is walked again until the store has been reor
 ## Saving late, and a section at a time
 
 A copy wrote 169 bytes an operation under `ingest` and 372 under `sweep`, and the logs' syncs waited behind that. The aims were 90 and 230 in the steady state, as an even trickle.
-**They are met in the first minute and missed after it.** The steady state writes 42 to 59% less than it did.
+**They are met in the first minute and missed after it.** The steady state writes 43 to 59% less than it did.
 
 The gate ran each load for ten minutes with an eighth of its files, sessions and rate, and its checkpoints were recorded. They were replayed in simulated time into a store with an eighth of the memory, of the section's size and of the
 limits in bytes. So the figures are counts from a model at that scale, whose disk takes no time, and each is from one run. Padding weighs more there than at full size.
