@@ -97,7 +97,7 @@ func (d *acceptor) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo
 		return nil, nil, err
 	}
 	a, entered := d.enter(caller)
-	if !caller.Admin && d.gateway.queue.HasOthers(&a.turns.Pace) && !a.handshakes.Allow() {
+	if !caller.Admin && d.gateway.HasCompany(a.Account) && !a.handshakes.Allow() {
 		d.addressThrottle.slow(raw.RemoteAddr())
 	}
 	if !entered {

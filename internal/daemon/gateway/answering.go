@@ -105,8 +105,7 @@ func (g *gateway) settleInquiries() {
 	if len(a.inquiries) == 0 {
 		return
 	}
-	view, _, fresh := g.View()
-	possible := fresh && view.Voting >= 2
+	possible := g.CellVotes()
 	now := g.now()
 	if possible && !a.answeredWithin(idleTicks, now) && a.untriedFor >= trialTicks {
 		g.makeTrial()

@@ -26,12 +26,6 @@ func withLoss(err error, cursor uint64) error {
 	return api.StatusError(meta.FeedEnded(cause, cursor))
 }
 
-func requestIn(who *identity, r voter.Request) *meta.Request {
-	request := new(meta.Request)
-	_ = request.Decode(string(r.Call[len(who.encoded):])) // it has passed check
-	return request
-}
-
 var errCursorOfAnotherCell = fmt.Errorf("%w: the cursor may be of a directory in another cell; "+
 	"give the watched directory's inode as at, and no path", meta.CursorExpired)
 
@@ -40,13 +34,14 @@ func (g *gateway) mayMistakeCursor(request *meta.Request) bool {
 	return len(g.cells()) > 1 && strings.Trim(request.Path, "/") != "" && meta.MayBeOfAnotherCell(g.cellIndex, request.Cursor)
 }
 
-// withLocalCursors translates a request's cursor, and those of its reply. No executor knows which cell it is in,
+// WithLocalCursors implements intake.Client. No executor knows which cell it is in,
 // so a cursor would otherwise name events in another cell too, whose volume may be renamed to the watched path.
-func (g *gateway) withLocalCursors(who *identity, r voter.Request) voter.Request {
-	if r.Op != meta.OpWatch && r.Op != meta.OpChanges || len(g.cells()) < 2 {
+func (who *identity) WithLocalCursors(r voter.Request) voter.Request {
+	g := who.gateway
+	if len(g.cells()) < 2 {
 		return r
 	}
-	request := requestIn(who, r)
+	request := who.conn.RequestIn(r)
 	inCell := meta.CursorInCell
 	if meta.IsNearCursor(request.Cursor) && g.someReadOnlyNearCursors() {
 		inCell = meta.NearCursor
@@ -56,7 +51,7 @@ func (g *gateway) withLocalCursors(who *identity, r voter.Request) voter.Request
 	} else {
 		request.Cursor = meta.LocalCursor(g.cellIndex, request.Cursor)
 	}
-	r.Call = request.Append(slices.Clone(who.encoded))
+	r.Call = who.conn.CallFor(request, nil).Call
 	r.To = cursorsInCell{func(cursor uint64) uint64 { return inCell(g.cellIndex, cursor) }, r.To}
 	return r
 }

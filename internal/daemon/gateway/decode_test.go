@@ -5,7 +5,6 @@ import (
 	"reflect"
 	"strings"
 	"testing"
-	"time"
 
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -13,7 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"ledgerline/api"
-	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/intake"
 	"ledgerline/internal/core/wire"
 	"ledgerline/meta"
 )
@@ -53,24 +52,6 @@ func sample(field protoreflect.FieldDescriptor) protoreflect.Value {
 	}[field.Kind()])
 }
 
-// recorder is an Env that keeps the bundles sent through it.
-type recorder struct {
-	node.Env
-	bundles []*wire.Bundle
-}
-
-func (r *recorder) Now() time.Duration { return 0 }
-
-func (r *recorder) Wall() time.Time { return time.Unix(0, 0) }
-
-func (r *recorder) Self() *node.Peer { return &node.Peer{ID: "g1"} }
-
-func (r *recorder) Random([]byte) {}
-
-func (r *recorder) Send(_ string, m *wire.Message) {
-	r.bundles = append(r.bundles, m.GetSubmission().GetBundles()...)
-}
-
 // Whatever a frame holds: only valid calls in the sender's own name are
 // submitted, every tag is answered once, and the account ends at zero.
 func FuzzPipeline(f *testing.F) {
@@ -82,7 +63,7 @@ func FuzzPipeline(f *testing.F) {
 	f.Add([]byte{0, 0})
 	caller := meta.Caller{Name: "ada", User: meta.User{UID: 7, Groups: []uint32{1}}}
 	f.Fuzz(func(t *testing.T, items []byte) {
-		cell, a := newStalled(), newAccount("ada", quota{calls: 8, callBytes: 1 << 10, replyBytes: 1 << 20, bulky: 8, followUps: 8})
+		cell, a := newStalled(), newAccount("ada", quota{Quota: intake.Quota{Calls: 8, CallBytes: 1 << 10, Bulky: 8, FollowUps: 8}, replyBytes: 1 << 20})
 		g, env := cell.gateway, cell.env
 		g.post = func(event func()) { event() }
 		p := newPipeline(g, newIdentity(g, caller, credentials.TLSInfo{}, a), func() {})
@@ -106,7 +87,7 @@ func FuzzPipeline(f *testing.F) {
 			countTags(items, answered)
 			return nil
 		})
-		if !finished || !maps.Equal(asked, answered) || a.calls.Load()|a.callBytes.Load()|a.replyBytes.Load() != 0 {
+		if !finished || !maps.Equal(asked, answered) || a.Calls.Load()|a.CallBytes.Load()|a.replyBytes.Load() != 0 {
 			t.Fatalf("finished: %v; asked %v; answered %v; account %+v", finished, asked, answered, a)
 		}
 	})

@@ -64,8 +64,8 @@ func DoOwn(ctx context.Context, actor node.Actor, r meta.Request) (*meta.Reply, 
 var Fillers = map[string]func(node.Actor){
 	"connections": filling(func(a *account) { a.connections.Add(a.quota.connections) }),
 	"streams":     filling(func(a *account) { a.streams.Add(a.quota.streams) }),
-	"calls":       filling(func(a *account) { a.calls.Add(a.quota.calls) }),
-	"call bytes":  filling(func(a *account) { a.callBytes.Add(a.quota.callBytes) }),
+	"calls":       filling(func(a *account) { a.Calls.Add(a.quota.Calls) }),
+	"call bytes":  filling(func(a *account) { a.CallBytes.Add(a.quota.CallBytes) }),
 	"reply bytes": filling(func(a *account) { a.replyBytes.Add(2 * a.quota.replyBytes) }),
 	"effort":      filling(func(a *account) { a.effort.spend(3600 * userUnitsPerSecond) }),
 }

@@ -7,9 +7,7 @@
 // copies replies into outboxes, once a frame and once a burst.
 //
 // A connection comes in at acceptor.go. Its requests are frames (pipeline.go) or typed
-// calls (unary.go), and both reach the voter through gateway.submit. One that is heavy, or
-// that the executors send back, becomes a follow-up (followup.go). Requests wait their
-// caller's turn (queue.go) while the gateway's part of the cell's budget is used up.
+// calls (unary.go), and both reach the voter through core/intake.
 package gateway
 
 import (
@@ -19,6 +17,8 @@ import (
 	"fmt"
 	"net"
 	"runtime"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -31,10 +31,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"ledgerline/api"
-	"ledgerline/internal/core/flow"
+	"ledgerline/internal/core/intake"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/revocation"
-	"ledgerline/internal/core/voter"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/pki"
 	"ledgerline/meta"
@@ -59,9 +58,9 @@ const (
 	cutOffTicks = node.Second
 )
 
-// gateway is the actor. Other goroutines use only post, cutOff, awaitsList, unmendedLeap, losslessLeap, lacksRoomForForward, overQuota, receipts, capacity, openConns, lanes, watchers, handshakeLimiter, directory and the constant id, cellIndex, credentials and vouchJobs.
+// gateway is the actor. Other goroutines use only post, cutOff, awaitsList, unmendedLeap, losslessLeap, lacksRoomForForward, receipts, capacity, openConns, lanes, watchers, handshakeLimiter, directory and the constant id, cellIndex, credentials and vouchJobs.
 type gateway struct {
-	*voter.Voter
+	*intake.Intake
 	id        string
 	directory atomic.Pointer[[]string]
 	post      func(func())
@@ -69,8 +68,6 @@ type gateway struct {
 	fail      func(error)
 	health    *health.Server
 	cutOff    atomic.Bool
-	// rules are those of the latest view, or 0 before the first.
-	rules atomic.Uint32
 	// cellIndex is its own cell's among cells.
 	cellIndex   int
 	credentials *pki.Credentials
@@ -93,26 +90,13 @@ type gateway struct {
 	openConns        *openConns
 	lanes            *lanes
 	handshakeLimiter *handshakeLimiter
-	// overQuota and turnedAway count the requests that never reached the voter.
-	overQuota  atomic.Uint64
-	turnedAway uint64
 
-	ticks          node.Ticks
 	ticksSinceView node.Ticks
 	serving        bool
 	answering      answering
-	room           room
-	userLimit      userLimit
 	// stirred are the pipelines that have been given something since the last flush.
-	stirred []*pipeline
-	window  window
-	// eased are the windows in which a place has come free since then.
-	eased []*window
-	// ready are the follow-ups that can take their next step.
-	ready    []*followUp
-	queue    *flow.Queue[queuedCall]
+	stirred  []*pipeline
 	watchers watchers
-	blocked  blockedWrites
 	holders  cacheHolders
 	copier
 }
@@ -133,6 +117,11 @@ type Setting struct {
 	MostConnections int
 }
 
+func (s *Setting) cellIndex() int {
+	isOwn := func(cell string) bool { return strings.HasPrefix(cell+" ", s.Cell+" ") }
+	return max(slices.IndexFunc(s.Cells, isOwn), 0) // a cluster of one cell need not list it
+}
+
 // New returns a gateway's actor, and serves clients until the listener is closed.
 // post must run a function as one of the actor's events.
 func New(env node.Env, post func(func()), listener net.Listener, setting *Setting) (node.Actor, error) {
@@ -140,14 +129,13 @@ func New(env node.Env, post func(func()), listener net.Listener, setting *Settin
 	if err != nil {
 		return nil, err
 	}
-	g := &gateway{Voter: voter.New(env), id: env.Self().ID, post: post, now: env.Now, fail: env.Fail, health: health.NewServer(), openConns: newOpenConns(), lanes: lanes}
-	g.queue = flow.NewQueue(g, env.Now)
+	g := &gateway{Intake: intake.New(env, setting.cellIndex()), id: env.Self().ID, post: post, now: env.Now, fail: env.Fail, health: health.NewServer(), openConns: newOpenConns(), lanes: lanes}
 	g.capacity.most = cmp.Or(setting.MostConnections, mostConnections())
 	g.directory.Store(&setting.Cells)
 	g.cellIndex = setting.cellIndex()
 	g.credentials = setting.Credentials
 	g.vouchJobs = make(chan vouchJob, maxVouchJobs)
-	g.copier, g.window.places = copier{send: env.Send}, gatewayBulky
+	g.copier = copier{send: env.Send}
 	g.Cells = uint32(len(g.cells()))
 	g.showHealth()
 	g.handshakeLimiter = newHandshakeLimiter(runtime.GOMAXPROCS(0))
@@ -197,13 +185,13 @@ func New(env node.Env, post func(func()), listener net.Listener, setting *Settin
 // Receive implements node.Actor.
 func (g *gateway) Receive(from *node.Peer, m *wire.Message) {
 	former, _, _ := g.View()
-	g.Voter.Receive(from, m)
+	g.Intake.Receive(from, m)
 	g.copier.hear(from, m)
 	if n := m.GetNotice(); n != nil {
 		g.watchers.hear(from, n, g.now())
 	}
 	if n := m.GetRecalls(); n != nil {
-		g.holders.hear(from, n, g.ticks)
+		g.holders.hear(from, n, g.Ticks())
 	}
 	if view, history, _ := g.View(); view != nil && view == m.GetView() {
 		if view.Rules != 0 && wire.RulesOf(view) < meta.OldestRules {
@@ -212,12 +200,8 @@ func (g *gateway) Receive(from *node.Peer, m *wire.Message) {
 		if view.Term != former.GetTerm() {
 			g.holders.recalls.Forget()
 		}
-		g.rules.Store(view.Rules)
 		g.ticksSinceView = 0
-		g.room = roomIn(view)
-		g.userLimit.wanted = userLimitFor(view)
 		g.openConns.expire(time.Unix(0, view.WallTime))
-		g.queue.See(view, g.id)
 		g.receipts.renew(view, history, g.openConns)
 		g.noteLeap(view)
 	}
@@ -232,73 +216,15 @@ func (g *gateway) Receive(from *node.Peer, m *wire.Message) {
 	}
 }
 
-// submit is the way in for every request of a client.
-func (g *gateway) submit(who *identity, r voter.Request) {
-	if !g.room.allows(who, r) {
-		// NO_SPACE would be a voted answer, and false for the retry of a write that has taken effect.
-		g.overQuota.Add(1)
-		r.To.Deliver(r.Tag, disksFull.Reply())
-		return
-	}
-	g.userLimit.note(&r)
-	g.enqueue(queuedCall{who: who, request: r})
-}
-
-// submitNow is submit for a request that needs no place in a window, or has them all.
-func (g *gateway) submitNow(who *identity, r voter.Request) {
-	if r.Op == meta.OpChanges && requestIn(who, r).HasAmbiguousCursor() {
-		r.To.Deliver(r.Tag, meta.CursorExpired.Reply())
-		return
-	}
-	if r.Op.ReadsTrash() && !who.admin {
-		g.submitTrashView(who, r)
-		return
-	}
-	if asksForVoucher(who, r) {
-		g.submitVoucherQuery(who, r)
-		return
-	}
-	r = g.withLocalCursors(who, r)
-	r.To = withPins(who, r)
-	if r.Weight == meta.HeavyWeight {
-		g.submitHeavy(who, r)
-		return
-	}
-	r.Resender = who
-	g.vote(who, r)
-}
-
-// vote refuses a request until the gateway knows who is barred. The voter
-// would hold it, and send it on at the very moment that the gateway found out.
-func (g *gateway) vote(who *identity, r voter.Request) {
-	view, history, _ := g.View()
-	if !g.knowsWhoIsBarred() || who.barred.Load() || g.missesCells() || g.receipts.mayHaveForgotten(who, view, history) || g.mayMeetLostForward(who, r) {
-		g.turnedAway++
-		r.To.Deliver(r.Tag, meta.NoMajority.Reply())
-		return
-	}
-	who.wasServed = true
-	r.Caller = who
-	r.Account = &who.account.turns.Account
-	g.Submit(r)
-}
-
 // Tick implements node.Actor.
 func (g *gateway) Tick() {
-	g.Voter.Tick()
+	g.Intake.Tick()
 	g.answering.tick(g.Traffic(), g.now())
 	g.settleInquiries()
 	g.watchers.tick(g.now())
-	g.ticks++
-	g.blocked.tick(g.ticks)
-	g.holders.tick(g.ticks)
+	g.holders.tick(g.Ticks())
 	g.ticksSinceView++
-	g.Tell(g.queue.Tick())
-	view, _, fresh := g.View()
-	cellVotes := fresh && view.Voting >= 2
-	if cellVotes {
-		g.userLimit.tick(g.Submit)
-	}
+	cellVotes := g.CellVotes()
 	unheard := g.tickUnheard(cellVotes) || g.missesCells()
 	g.cutOff.Store(g.ticksSinceView > cutOffTicks || unheard)
 	if serving := cellVotes && !unheard && !g.awaitsList.Load(); serving != g.serving {
@@ -325,14 +251,7 @@ func (g *gateway) showHealth() {
 // Flush implements node.Actor. Waking each pipeline only now puts all the
 // replies of a burst in one frame.
 func (g *gateway) Flush() {
-	g.queue.Release()
-	// Each of these can make work for the others.
-	for len(g.ready) > 0 || len(g.eased) > 0 || len(g.blocked.due) > 0 {
-		g.blocked.sendDue()
-		g.runFollowUps()
-		g.admitWaiting()
-	}
-	g.Voter.Flush()
+	g.Intake.Flush()
 	g.sendStirred()
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"ledgerline/internal/core/voter"
@@ -37,16 +38,37 @@ type heldRequest struct {
 	failed []byte
 }
 
-// submit is gateway.submit, unless it holds the request until release.
-func (h *heldBack) submit(r voter.Request, check topCheck) {
+// admitted is what the actor needs to know of a request, so that it need not decode it.
+type admitted struct {
+	op     meta.Op
+	weight meta.Weight
+	// newTop is the top-level name that may need a voucher afterwards, if any.
+	newTop string
+	check  topCheck
+}
+
+func (g *gateway) describe(who *identity, r *meta.Request) admitted {
+	a := admitted{op: r.Op, weight: r.Weight(), check: g.topCheckFor(who, r)}
+	if g.cellIndex > 0 {
+		a.newTop = strings.Clone(topNameOf(r))
+	}
+	return a
+}
+
+// submit gives a call to the intake, unless it holds it until release.
+func (h *heldBack) submit(a admitted, call []byte, to voter.Recipient, tag uint64) {
+	r, check := voter.Request{Op: a.op, Weight: a.weight, Call: call, To: to, Tag: tag}, a.check
+	if a.newTop != "" {
+		r.To = h.who.gateway.withVoucher(a.newTop, r)
+	}
 	if check == nil && h.requests == nil {
-		h.who.gateway.submit(h.who, r)
+		h.who.conn.Submit(r)
 		return
 	}
-	request := requestIn(h.who, r)
+	request := h.who.conn.RequestIn(r)
 	beginnings := beginningsOf(request)
 	if check == nil && !slices.ContainsFunc(beginnings, func(n writtenName) bool { return h.beginnings[n] }) {
-		h.who.gateway.submit(h.who, r)
+		h.who.conn.Submit(r)
 		return
 	}
 	if h.beginnings == nil {
@@ -126,10 +148,11 @@ func (r heldRequest) conclude(outcome error) {
 
 // send submits a request in place of the client's own.
 func (r heldRequest) send(request *meta.Request) {
-	who, sent := r.write.who, r.Request
-	sent.Op, sent.Weight, sent.Call = request.Op, request.Weight(), request.Append(slices.Clone(who.encoded))
+	who := r.write.who
+	sent := who.conn.CallFor(request, r.To)
+	sent.Tag = r.Tag
 	if r.check != nil {
 		sent.To = recipient(func(reply []byte) { r.heedRace(sent, reply) })
 	}
-	who.gateway.submit(who, sent)
+	who.conn.Submit(sent)
 }

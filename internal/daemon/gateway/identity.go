@@ -10,6 +10,8 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"ledgerline/api"
+	"ledgerline/internal/core/intake"
+	"ledgerline/internal/core/voter"
 	"ledgerline/internal/core/wire"
 	"ledgerline/meta"
 )
@@ -19,8 +21,7 @@ type identity struct {
 	credentials.TLSInfo
 	gateway *gateway
 	admin   bool
-	// encoded is the meta.Caller, which leads each of its calls.
-	encoded []byte
+	conn    *intake.Conn
 	account *account
 	socket  *socket
 	reserve reserve
@@ -35,19 +36,17 @@ type identity struct {
 	shown       atomic.Pointer[api.Receipt]
 	isForgotten atomic.Bool
 
-	// These belong to the actor. bulkyBytes is the mean size of its latest bulky replies.
-	window     window
-	bulkyBytes int
-	wasServed  bool
+	// These belong to the actor.
+	wasServed bool
 	// standing is that of shown, as of the view judgedBy.
 	standing standing
 	judgedBy *wire.View
 }
 
 func newIdentity(g *gateway, caller meta.Caller, secured credentials.TLSInfo, a *account) *identity {
-	who := &identity{TLSInfo: secured, gateway: g, admin: caller.Admin, encoded: caller.Append(nil), account: a}
+	who := &identity{TLSInfo: secured, gateway: g, admin: caller.Admin, account: a}
 	who.connected, who.disconnect = context.WithCancel(context.Background())
-	who.sizeWindow()
+	who.conn = g.Connect(caller, a.Account, who)
 	return who
 }
 
@@ -59,7 +58,7 @@ func identityOf(ctx context.Context) *identity {
 
 // hasCompany reports whether it is a user, and another name is at work in the cell.
 func (who *identity) hasCompany() bool {
-	return !who.admin && who.gateway.queue.HasOthers(&who.account.turns.Pace)
+	return !who.admin && who.gateway.HasCompany(who.account.Account)
 }
 
 func (who *identity) certificate() *x509.Certificate { return who.State.PeerCertificates[0] }
@@ -68,6 +67,24 @@ func (who *identity) certificate() *x509.Certificate { return who.State.PeerCert
 func (who *identity) IsBarred() bool {
 	return who.barred.Load() || who.left.Load() && who.gateway.openConns.bars(who.certificate())
 }
+
+// MayBeServed implements intake.Client. It refuses a request until the gateway knows who is barred.
+// The voter would hold it, and send it on at the very moment that the gateway found out.
+func (who *identity) MayBeServed(r voter.Request) bool {
+	g := who.gateway
+	view, history, _ := g.View()
+	if !g.knowsWhoIsBarred() || who.barred.Load() || g.missesCells() || g.receipts.mayHaveForgotten(who, view, history) || g.mayMeetLostForward(who, r) {
+		return false
+	}
+	who.wasServed = true
+	return true
+}
+
+// HasLeft implements intake.Client.
+func (who *identity) HasLeft() bool { return who.connected.Err() != nil }
+
+// ChargeRefusal implements intake.Client.
+func (who *identity) ChargeRefusal() { who.spendIdle(1) }
 
 func needAdmin(ctx context.Context, to string) error {
 	if who := identityOf(ctx); !who.admin || who.barred.Load() {

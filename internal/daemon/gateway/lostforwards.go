@@ -45,7 +45,7 @@ func (g *gateway) mayLackForwards() bool { return g.unmendedLeap.Load() != 0 && 
 
 // mayMeetLostForward reports whether a request must wait for the mending. It is for the actor.
 func (g *gateway) mayMeetLostForward(who *identity, r voter.Request) bool {
-	return g.mayLackForwards() && !keepsTo(g.ownNames, requestIn(who, r))
+	return g.mayLackForwards() && !keepsTo(g.ownNames, who.conn.RequestIn(r))
 }
 
 // keepsTo reports whether a request can neither ask for a top-level name other than these, nor make one.

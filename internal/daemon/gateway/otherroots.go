@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"ledgerline/internal/core/forward"
-	"ledgerline/internal/core/voter"
+	"ledgerline/internal/core/intake"
 	"ledgerline/meta"
 )
 
@@ -33,13 +33,14 @@ var errMayBeLost = errors.New("the cell in which a name's way ends may have lost
 
 // askOwn submits a request as the gateway itself, and waits for the answer. It is not for the actor.
 func (g *gateway) askOwn(ctx context.Context, r meta.Request) (string, error) {
-	call := r.Append(slices.Clone(operator))
-	_, weight, err := check(call)
+	call := intake.OwnCall(&r, nil)
+	err := intake.Check(call.Call, new(meta.Call))
 	if err != nil {
 		return "", err
 	}
 	return await(ctx, g, func(answer func(string)) {
-		g.Submit(voter.Request{Op: r.Op, Weight: weight, Call: call, To: recipient(func(reply []byte) { answer(string(reply)) })})
+		call.To = recipient(func(reply []byte) { answer(string(reply)) })
+		g.Submit(call)
 	})
 }
 
@@ -51,7 +52,7 @@ func (g *gateway) doOwn(ctx context.Context, r meta.Request) (*meta.Reply, error
 		case err == meta.NeedsHeavy && r.Flags&meta.Heavy == 0:
 			r.Flags |= meta.Heavy
 		case err == meta.Cached:
-			err = pause(ctx, longestRestTicks.Duration())
+			err = pause(ctx, intake.LongestRestTicks.Duration())
 			if err != nil {
 				return nil, err
 			}
@@ -65,7 +66,7 @@ func decodeAnswer(answer string, err error) (*meta.Reply, error) {
 	if err != nil {
 		return nil, err
 	}
-	if code := codeOf([]byte(answer)); code != meta.OK {
+	if code := intake.CodeOf([]byte(answer)); code != meta.OK {
 		return nil, code
 	}
 	reply := new(meta.Reply)
@@ -88,7 +89,7 @@ func (g *gateway) serveRoot(conn net.Conn) {
 		if err != nil {
 			return
 		}
-		if codeOf([]byte(answer)) == meta.NotFound && wasMended && !g.mayLackForwards() {
+		if intake.CodeOf([]byte(answer)) == meta.NotFound && wasMended && !g.mayLackForwards() {
 			answer += lacksNoForward
 		}
 		_, _ = fmt.Fprintf(conn, "%q\n", answer) // the next read meets the same error

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"ledgerline/api"
+	"ledgerline/internal/core/intake"
 	"ledgerline/meta"
 )
 
@@ -42,7 +43,7 @@ func (p *pipeline) accept(items []byte) error {
 	p.outbox.expect(count)
 	b := spareBatches.Get().(*batch)
 	b.pipeline = p
-	b.calls = slices.Grow(b.calls, len(items)+count*len(p.who.encoded))
+	b.calls = slices.Grow(b.calls, len(items)+count*p.who.conn.CallerBytes())
 	for len(items) > 0 {
 		tag, request, rest, _ := api.CutItem(items)
 		if code := b.add(tag, request); code != meta.OK {
@@ -63,14 +64,14 @@ func (p *pipeline) accept(items []byte) error {
 // refusal is the reply to a request that batch.add has turned away.
 func (p *pipeline) refusal(code meta.Code) []byte {
 	if code == meta.Overloaded {
-		return p.fit(tooManyCalls.Reply())
+		return p.fit(intake.TooManyCalls.Reply())
 	}
 	return code.Reply()
 }
 
 // fit cuts a refusal down to its code, unless the pipeline is bare: only that protocol has the cause and the wait.
 func (p *pipeline) fit(reply []byte) []byte {
-	if codeOf(reply) == meta.Overloaded && p.bare == nil {
+	if intake.CodeOf(reply) == meta.Overloaded && p.bare == nil {
 		return reply[:1]
 	}
 	return reply

@@ -3,9 +3,9 @@ package gateway
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"ledgerline/api"
+	"ledgerline/internal/core/intake"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/notice"
 	"ledgerline/internal/core/wire"
@@ -25,8 +25,6 @@ const (
 	delayPenalty        = 50
 	longestPenaltyTicks = 10 * node.Second
 )
-
-var slowHolder = meta.Refusal{Cause: meta.OverPace, Wait: time.Second}
 
 // cacheHolders knows which pipelines were granted cache leases, and passes recalls on to them. That is only a
 // hint, so all of it may be wrong or lost: a writer then waits for a timer. It belongs to the actor.
@@ -68,10 +66,10 @@ func cacheUseOf(r *meta.Request) *cacheUse {
 // follow takes note of the reply to such a request.
 func (hs *cacheHolders) follow(p *pipeline, use *cacheUse, encoded []byte) {
 	var reply meta.Reply
-	if codeOf(encoded) != meta.OK || reply.Decode(string(encoded)) != nil {
+	if intake.CodeOf(encoded) != meta.OK || reply.Decode(string(encoded)) != nil {
 		return
 	}
-	now := p.gateway.ticks
+	now := p.gateway.Ticks()
 	for _, lease := range use.leases {
 		switch h := hs.byLease[lease]; {
 		case h == nil || h.pipeline.who.account != p.who.account:
@@ -91,7 +89,7 @@ func (hs *cacheHolders) add(p *pipeline, lease, directory uint64) {
 		hs.byLease = map[uint64]*cacheHolder{}
 		hs.byDirectory = map[uint64]map[*cacheHolder]struct{}{}
 	}
-	now := p.gateway.ticks
+	now := p.gateway.Ticks()
 	hs.forget(lease, now) // a retry record gives it again
 	if hs.byDirectory[directory] == nil {
 		hs.byDirectory[directory] = map[*cacheHolder]struct{}{}
@@ -111,7 +109,7 @@ func (hs *cacheHolders) forget(lease uint64, now node.Ticks) {
 	}
 	if who := h.pipeline.who; h.recalled && !who.admin && now > h.recalledAt+promptTicks {
 		penalty := min(delayPenalty*(now-h.recalledAt-promptTicks), longestPenaltyTicks)
-		who.account.uncachedUntil = max(who.account.uncachedUntil, now+penalty)
+		who.account.UncachedUntil = max(who.account.UncachedUntil, now+penalty)
 	}
 	delete(hs.byLease, lease)
 	delete(hs.byDirectory[h.directory], h)
@@ -165,9 +163,4 @@ func (hs *cacheHolders) tell(directories []uint64, now node.Ticks) {
 		p.outbox.put(api.RecallTag, append(meta.Cached.Reply(), meta.NumberList(slices.Compact(directories)...)...), meta.Cached)
 		p.stir()
 	}
-}
-
-// asksForLease reports whether a call is one that its client can do without.
-func (c *queuedCall) asksForLease() bool {
-	return c.request.Op == meta.OpCache || c.request.Op == meta.OpRenewCache
 }

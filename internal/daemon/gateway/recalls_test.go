@@ -17,7 +17,7 @@ func (s *stalled) newHolder(admin bool) *pipeline {
 
 func (s *stalled) recall(directory uint64, variants ...string) {
 	for _, v := range variants {
-		s.holders.hear(&node.Peer{ID: v, Variant: v}, &wire.Notice{Through: directory, Directories: []uint64{directory}}, s.ticks)
+		s.holders.hear(&node.Peer{ID: v, Variant: v}, &wire.Notice{Through: directory, Directories: []uint64{directory}}, s.Ticks())
 	}
 }
 
@@ -52,8 +52,10 @@ func TestAUserWhoKeepsAWriterWaitingGetsNoLeasesForAWhile(t *testing.T) {
 		s.holders.add(p, 10, 7)
 		s.recall(7, "lsm", "isam")
 		s.holders.forget(10, c.delay)
-		s.ticks = c.delay + c.after
-		s.submit(p.who, voter.Request{Op: meta.OpCache, Call: []byte("call"), To: s})
+		for range c.delay + c.after {
+			s.Intake.Tick()
+		}
+		p.who.conn.Submit(voter.Request{Op: meta.OpCache, Call: []byte("call"), To: s})
 		if got := s.replies[meta.Overloaded]; got != c.refused {
 			t.Errorf("%+v: %d refused", c, got)
 		}

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ledgerline/api"
+	"ledgerline/internal/core/intake"
 	"ledgerline/meta"
 )
 
@@ -56,7 +57,7 @@ func admitStream(ctx context.Context, call *tap.Info) (context.Context, error) {
 	r.holders.Store(1)
 	if a.streams.Add(1) > meta.Allowance(opsByMethod[call.FullMethodName], a.quota.streams) {
 		r.release()
-		return nil, api.StatusError(fmt.Errorf("%w: %s has too many calls open", tooManyCalls, a.name))
+		return nil, api.StatusError(fmt.Errorf("%w: %s has too many calls open", intake.TooManyCalls, a.name))
 	}
 	context.AfterFunc(ctx, r.release)
 	return context.WithValue(ctx, rpcKey{}, r), nil
@@ -138,7 +139,7 @@ func (r *rpc) pack(message proto.Message) (*parcel, error) {
 	if _, isFrame := message.(*api.Frame); isFrame || p.size <= smallMessageBytes || !r.who.account.overdrawn() {
 		return p, nil
 	}
-	var code error = tooManyCalls
+	var code error = intake.TooManyCalls
 	if r.wrote {
 		code = meta.OutcomeUnknown
 	}

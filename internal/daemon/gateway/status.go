@@ -28,8 +28,9 @@ func (g *gateway) picture(ctx context.Context) (picture, error) {
 	return await(ctx, g, func(answer func(picture)) {
 		view, history, fresh := g.View()
 		traffic := g.Traffic()
-		traffic.NoMajority += g.turnedAway
-		traffic.Overloaded += g.overQuota.Load()
+		overloaded, noMajority := g.Refused()
+		traffic.NoMajority += noMajority
+		traffic.Overloaded += overloaded
 		answer(picture{view, history, fresh, traffic, g.MonitorAlarms()})
 	})
 }

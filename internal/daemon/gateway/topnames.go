@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"ledgerline/internal/core/forward"
-	"ledgerline/internal/core/voter"
 	"ledgerline/meta"
 )
 
@@ -100,9 +99,8 @@ func (w topWrite) stat(ctx context.Context, read meta.Request) (*meta.Attr, erro
 	g := w.who.gateway
 	read.Op, read.As = meta.OpStat, w.As
 	read.Flags |= w.Flags & meta.Direct
-	call := read.Append(slices.Clone(w.who.encoded))
 	reply, err := decodeAnswer(await(ctx, g, func(answer func(string)) {
-		g.submit(w.who, voter.Request{Op: read.Op, Weight: read.Weight(), Call: call, To: recipient(func(reply []byte) { answer(string(reply)) })})
+		w.who.conn.Submit(w.who.conn.CallFor(&read, recipient(func(reply []byte) { answer(string(reply)) })))
 	}))
 	if err != nil {
 		return nil, err

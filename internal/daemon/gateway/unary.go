@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"ledgerline/api"
-	"ledgerline/internal/core/voter"
 	"ledgerline/meta"
 )
 
@@ -71,38 +70,26 @@ func (s metadataService) do(ctx context.Context, request *meta.Request) (*meta.R
 // doLocal is do in the cell's own numbers.
 func (s metadataService) doLocal(ctx context.Context, request *meta.Request) (*meta.Reply, error) {
 	who := identityOf(ctx)
-	err := bindLocator(request, s.cellIndex, who.admin)
-	if err != nil {
-		return nil, api.StatusError(err)
-	}
 	if request.HasAmbiguousCursor() {
 		return nil, api.StatusError(errAmbiguousCursor) // the bare code would not say what to do
 	}
 	if request.Session == 0 || !request.Op.NeedsID() {
 		request.Unanswered = 0 // it is ignored wherever request_id is
 	}
-	s.dropUnanswered(request)
-	call := request.Append(append([]byte(nil), who.encoded...))
-	_, weight, err := check(call)
+	var decoded meta.Call
+	call, err := who.conn.Admit(nil, request.Append(nil), &decoded)
 	if err != nil {
 		return nil, api.StatusError(err)
 	}
-	if !who.account.admit(request.Op, len(call)) {
-		s.overQuota.Add(1)
-		return nil, api.StatusError(tooManyCalls)
-	}
 	rpcOf(ctx).wrote = !request.Op.IsRead()
-	topCheck := s.topCheckFor(who, request)
+	described := s.describe(who, &decoded.Request)
 	voted, err := await(ctx, s.gateway, func(answer func([]byte)) {
-		held := heldBack{who: who}
-		r := voter.Request{Op: request.Op, Weight: weight, Call: call, To: recipient(func(reply []byte) {
-			who.account.settle(1, len(call))
+		settle := recipient(func(reply []byte) {
+			who.account.Settle(len(call))
 			answer(reply)
-		})}
-		if s.cellIndex > 0 && topNameOf(request) != "" {
-			r.To = s.withVoucher(who, r)
-		}
-		held.submit(r, topCheck)
+		})
+		held := heldBack{who: who}
+		held.submit(described, call, settle, 0)
 		held.release()
 	})
 	if err != nil {
@@ -115,8 +102,8 @@ func (s metadataService) doLocal(ctx context.Context, request *meta.Request) (*m
 	if reply.Decode(string(voted)) != nil {
 		return nil, api.StatusError(fmt.Errorf("%w: the reply cannot be read", meta.OutcomeUnknown))
 	}
-	if rules := meta.Rules(s.rules.Load()); reply.Code == meta.Invalid && rules != 0 && request.Needs() > rules {
-		return nil, api.StatusError(fmt.Errorf("%w: the request needs rules %d, and the cell follows rules %d", meta.Invalid, request.Needs(), rules))
+	if rules := s.Rules(); reply.Code == meta.Invalid && rules != 0 && decoded.Needs() > rules {
+		return nil, api.StatusError(fmt.Errorf("%w: the request needs rules %d, and the cell follows rules %d", meta.Invalid, decoded.Needs(), rules))
 	}
 	if reply.Code != meta.OK {
 		return nil, api.StatusError(reply.Code)

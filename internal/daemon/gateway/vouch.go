@@ -58,8 +58,7 @@ func topNameOf(r *meta.Request) string {
 }
 
 // withVoucher returns a recipient that holds back the answer to such a request until its volume has a voucher.
-func (g *gateway) withVoucher(who *identity, r voter.Request) voter.Recipient {
-	name := topNameOf(requestIn(who, r))
+func (g *gateway) withVoucher(name string, r voter.Request) voter.Recipient {
 	return recipient(func(answer []byte) {
 		var reply meta.Reply
 		err := reply.Decode(string(answer))

@@ -26,9 +26,9 @@ func (postingLoop) Serve()                  {}
 // NextWake implements node.Sleeper. Calls may wait outside the voter, for a turn that a
 // tick gives them, so a gateway stays awake for a while after any request.
 func (g *gateway) NextWake() node.Wake {
-	wake := g.Voter.NextWake()
+	wake := g.Intake.NextWake()
 	a := &g.answering
-	if len(a.inquiries) > 0 || a.idleFor < node.Tenth || a.answeredWithin(node.Tenth, g.now()) || g.watchers.unwoken > 0 || len(g.blocked.resting) > 0 {
+	if len(a.inquiries) > 0 || a.idleFor < node.Tenth || a.answeredWithin(node.Tenth, g.now()) || g.watchers.unwoken > 0 {
 		wake.LateTicks = 0
 	}
 	return wake

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"ledgerline/internal/core/node"
-	"ledgerline/internal/core/voter"
 	"ledgerline/meta"
 )
 
@@ -119,13 +118,12 @@ func (c *client) sendTo(chosen *site, r *request) {
 	c.waiting = a
 	tagged := r.Request
 	tagged.Cursor = a.serial
-	call := voter.Request{Op: r.Op, Weight: r.Weight(), Call: tagged.Append(c.caller.Append(nil)), To: c, Tag: a.serial}
 	gateway := chosen.running
 	if gateway == nil {
 		w.after(w.about(50*time.Millisecond), func() { c.hear(a, meta.Reply{Code: meta.NoMajority}) })
 		return
 	}
-	gateway.after(w.about(w.pace.message), func() { gateway.voter.submit(c.caller.Name, c.caller.Admin, call) })
+	gateway.after(w.about(w.pace.message), func() { gateway.voter.submit(c.caller, tagged, c) })
 	// An impatient client has two attempts under way at once.
 	limit := attemptLimit
 	if w.oneIn(30) {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"ledgerline/internal/core/node"
-	"ledgerline/internal/core/voter"
 	"ledgerline/internal/fault"
 	"ledgerline/meta"
 )
@@ -34,7 +33,7 @@ func (c cast) offer(name string, perSecond int, span time.Duration) *stream {
 						r = meta.Request{Op: meta.OpUnlink, Path: "/absent", Session: meta.Root, ID: 1}
 					}
 					r.Cursor = c.oracle.sent(&request{Request: r}).serial
-					gateway.voter.submit(name, true, voter.Request{Op: r.Op, Weight: r.Weight(), Call: r.Append(caller.Append(nil)), To: s, Tag: r.Cursor})
+					gateway.voter.submit(caller, r, s)
 				}
 			})
 		})

@@ -1,60 +1,74 @@
 package sim
 
 import (
-	"ledgerline/internal/core/flow"
+	"ledgerline/internal/core/intake"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/voter"
-	"ledgerline/internal/core/wire"
+	"ledgerline/meta"
 )
 
-// gateway is the part of a real one that is in the core: a fair queue before a voter.
+// gateway is the part of a real one that is in the core. Each name has one connection to it.
 type gateway struct {
-	*voter.Voter
-	id    string
-	queue *flow.Queue[voter.Request]
-	names map[string]*flow.Name[voter.Request]
+	*intake.Intake
+	callers map[string]connected
+}
+
+type connected struct {
+	*intake.Conn
+	account *intake.Account
 }
 
 func newGateway(env node.Env) *gateway {
-	g := &gateway{Voter: voter.New(env), id: env.Self().ID, names: map[string]*flow.Name[voter.Request]{}}
-	g.queue = flow.NewQueue(g, env.Now)
-	return g
+	return &gateway{Intake: intake.New(env, 0), callers: map[string]connected{}}
 }
 
-func (g *gateway) submit(caller string, admin bool, r voter.Request) {
-	name := g.names[caller]
-	if name == nil {
-		name = &flow.Name[voter.Request]{Pace: flow.NewPace(caller, admin)}
-		g.names[caller] = name
+func (g *gateway) connect(caller meta.Caller) connected {
+	c, known := g.callers[caller.Name]
+	if known {
+		return c
 	}
-	r.Account = &name.Account
-	cost := flow.CostOf(r.Op, r.Weight, len(r.Call))
-	if g.queue.Passes(name, cost) {
-		g.Pass(r)
-	} else if reply := g.queue.Sheds(name, cost); reply != nil {
-		g.Refuse(r, reply)
-	} else {
-		g.queue.Hold(name, cost, r)
+	quota := intake.UserQuota
+	if caller.Admin {
+		quota = intake.AdminQuota
+	}
+	c.account = intake.NewAccount(caller.Name, caller.Admin, quota)
+	c.Conn = g.Connect(caller, c.account, welcome{})
+	g.callers[caller.Name] = c
+	return c
+}
+
+// submit tags the reply with the request's cursor, which is the serial number of its attempt.
+func (g *gateway) submit(caller meta.Caller, r meta.Request, to voter.Recipient) {
+	c := g.connect(caller)
+	var decoded meta.Call
+	call, err := c.Admit(nil, r.Append(nil), &decoded)
+	switch err {
+	case nil:
+		c.Submit(voter.Request{Op: decoded.Op, Weight: decoded.Weight(), Call: call, To: settling{c.account, len(call), to}, Tag: r.Cursor})
+	case intake.TooManyCalls:
+		to.Deliver(r.Cursor, intake.TooManyCalls.Reply())
+	default:
+		panic(err) // no simulated client sends a bad request
 	}
 }
 
-func (g *gateway) Pass(r voter.Request) { g.Submit(r) }
-
-func (g *gateway) Refuse(r voter.Request, reply []byte) { r.To.Deliver(r.Tag, reply) }
-
-func (g *gateway) Receive(from *node.Peer, m *wire.Message) {
-	g.Voter.Receive(from, m)
-	if view, _, _ := g.View(); view != nil && view == m.GetView() {
-		g.queue.See(view, g.id)
-	}
+// settling is the recipient of an admitted call.
+type settling struct {
+	account *intake.Account
+	bytes   int
+	to      voter.Recipient
 }
 
-func (g *gateway) Tick() {
-	g.Voter.Tick()
-	g.Tell(g.queue.Tick())
+func (s settling) Deliver(tag uint64, reply []byte) {
+	s.account.Settle(s.bytes)
+	s.to.Deliver(tag, reply)
 }
 
-func (g *gateway) Flush() {
-	g.queue.Release()
-	g.Voter.Flush()
-}
+// welcome is the intake.Client of a lone cell that bars nobody.
+type welcome struct{}
+
+func (welcome) IsBarred() bool                                 { return false }
+func (welcome) MayBeServed(voter.Request) bool                 { return true }
+func (welcome) WithLocalCursors(r voter.Request) voter.Request { return r }
+func (welcome) HasLeft() bool                                  { return false }
+func (welcome) ChargeRefusal()                                 {}

@@ -1,9 +1,7 @@
-package gateway
+package intake
 
 import (
 	"testing"
-
-	"google.golang.org/grpc/credentials"
 
 	"ledgerline/internal/core/voter"
 	"ledgerline/internal/core/wire"
@@ -13,10 +11,10 @@ import (
 func TestCacheLeasesAreShedBeforeAnythingElse(t *testing.T) {
 	s := newStalled()
 	s.Receive(leader, &wire.Message{Body: &wire.Message_View{View: &wire.View{Leader: leader.ID, Term: 1, Budget: &wire.Budget{Window: 8}}}})
-	who := newIdentity(s.gateway, meta.Caller{}, credentials.TLSInfo{}, newAccount("ada", userQuota))
+	who := s.connect(meta.Caller{}, NewAccount("ada", false, UserQuota))
 	submit := func(ops ...meta.Op) (refused int) {
 		for _, op := range ops {
-			s.submit(who, voter.Request{Op: op, Weight: 5, Call: []byte("call"), To: s})
+			who.Submit(voter.Request{Op: op, Weight: 5, Call: []byte("call"), To: s})
 		}
 		return s.replies[meta.Overloaded]
 	}

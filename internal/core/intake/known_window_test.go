@@ -1,11 +1,9 @@
 //go:build known
 
-package gateway
+package intake
 
 import (
 	"testing"
-
-	"google.golang.org/grpc/credentials"
 
 	"ledgerline/internal/core/voter"
 	"ledgerline/meta"
@@ -13,12 +11,12 @@ import (
 
 // journal/bugs/J76-replies-that-turn-large.md explains this.
 func TestRepliesThatSuddenlyTurnLargeStillFitASeatsLink(t *testing.T) {
-	s, admin := newStalled(), newAccount("admin", adminQuota)
+	s, admin := newStalled(), NewAccount("admin", true, AdminQuota)
 	for range 3 {
-		who := newIdentity(s.gateway, meta.Caller{}, credentials.TLSInfo{}, admin)
+		who := s.connect(meta.Caller{}, admin)
 		who.noteReply(100)
 		for range connectionBulky {
-			s.submit(who, voter.Request{Op: meta.OpList, Call: []byte("call"), To: s})
+			who.Submit(voter.Request{Op: meta.OpList, Call: []byte("call"), To: s})
 		}
 	}
 	s.Flush()
@@ -26,7 +24,7 @@ func TestRepliesThatSuddenlyTurnLargeStillFitASeatsLink(t *testing.T) {
 	for _, bundle := range s.env.bundles {
 		asked += int(bundle.Count) * meta.MaxReplyBytes
 	}
-	if asked > gatewayBulky*pageBytes {
+	if asked > GatewayBulky*pageBytes {
 		t.Errorf("the replies on their way can hold %d MiB", asked>>20)
 	}
 }

@@ -1,4 +1,4 @@
-package gateway
+package intake
 
 import (
 	"ledgerline/internal/core/voter"
@@ -16,13 +16,12 @@ func roomIn(view *wire.View) room {
 // allows keeps users from the disks' reserve. It lists what they may do, so that a new kind of write is
 // refused until somebody has shown it to be bounded. An administrator who acts for a user, as a shared
 // mount does, counts as that user.
-func (room room) allows(who *identity, r voter.Request) bool {
+func (room room) allows(who *Conn, r voter.Request) bool {
 	if !room.short || r.Op.IsRead() {
 		return true
 	}
-	var request meta.Request
-	_ = request.Decode(string(r.Call[len(who.encoded):])) // it has passed the check
-	if who.admin && (request.As == nil || request.As.UID == 0) {
+	request := who.RequestIn(r)
+	if who.caller.Admin && (request.As == nil || request.As.UID == 0) {
 		return true
 	}
 	switch r.Op {

@@ -1,8 +1,6 @@
-package gateway
+package intake
 
 import (
-	"slices"
-
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/voter"
 	"ledgerline/internal/core/wire"
@@ -84,7 +82,9 @@ func (u *userLimit) tick(submit func(voter.Request)) {
 		return
 	}
 	u.isAsking = true
-	submit(voter.Request{Op: request.Op, Weight: request.Weight(), Call: request.Append(slices.Clone(operator)), To: u, Tag: request.Size})
+	call := OwnCall(&request, u)
+	call.Tag = request.Size
+	submit(call)
 }
 
 // Deliver implements voter.Recipient. The tag is the value that was set, or 0 for a reading.

@@ -1,4 +1,4 @@
-package gateway
+package intake
 
 import (
 	"bytes"
@@ -10,17 +10,17 @@ import (
 )
 
 // asksForVoucher reports whether a request is a GetXattr of the root's vouchers that names one of them.
-func asksForVoucher(who *identity, r voter.Request) bool {
+func asksForVoucher(who *Conn, r voter.Request) bool {
 	if r.Op != meta.OpGetXattr || !bytes.Contains(r.Call, []byte(meta.HomesXattr)) {
 		return false
 	}
-	request := requestIn(who, r)
+	request := who.RequestIn(r)
 	return request.Name == meta.HomesXattr && request.Value != "" && request.At <= meta.Root && isByNumber(request)
 }
 
 // submitVoucherQuery tells whoever may search the root whether it has a voucher. The whole
 // list would let a user who may not read the root try out names at leisure.
-func (g *gateway) submitVoucherQuery(who *identity, r voter.Request) {
+func (in *Intake) submitVoucherQuery(who *Conn, r voter.Request) {
 	e := newFollowUp(who, r)
 	answer := func(list *meta.Reply) {
 		if slices.Contains(forward.Vouchers(list.Value), e.request.Value) {

@@ -1,4 +1,4 @@
-package gateway
+package intake
 
 import (
 	"path"
@@ -20,7 +20,7 @@ type pinning struct {
 }
 
 // withPins returns the recipient of a request's answer.
-func withPins(who *identity, r voter.Request) voter.Recipient {
+func withPins(who *Conn, r voter.Request) voter.Recipient {
 	switch r.Op {
 	case meta.OpHold, meta.OpUnhold, meta.OpRetain, meta.OpPin:
 	default:
@@ -51,7 +51,7 @@ func (p *pinning) Deliver(_ uint64, answer []byte) {
 		p.to.Deliver(p.tag, answer)
 		return
 	}
-	p.since = p.who.gateway.ticks
+	p.since = p.who.intake.ticks
 	p.enqueue()
 }
 

@@ -1,4 +1,4 @@
-package gateway
+package intake
 
 import (
 	"slices"
@@ -18,10 +18,8 @@ type trashView struct {
 	lastName *meta.Trashed
 }
 
-func (g *gateway) submitTrashView(who *identity, r voter.Request) {
-	var call meta.Call
-	_ = call.Decode(string(r.Call)) // it has passed check
-	v := &trashView{followUp: newFollowUp(who, r), user: call.Caller.User}
+func (in *Intake) submitTrashView(who *Conn, r voter.Request) {
+	v := &trashView{followUp: newFollowUp(who, r), user: who.caller.User}
 	v.next = v.begin
 	v.enqueue()
 }
@@ -98,7 +96,7 @@ func (v *trashView) isShown(t *meta.Trashed) bool {
 
 func (v *trashView) list() {
 	r := &v.request
-	from, isOurs := openBookmark(r.ToPath, r.At)
+	from, isOurs := v.who.intake.openBookmark(r.ToPath, r.At)
 	if !isOurs {
 		from = meta.TrashKey{Deadline: r.Cursor, Place: meta.Place{Directory: r.HintAt, Name: r.HintName}, Version: r.Start}
 	}
@@ -128,7 +126,7 @@ func (v *trashView) listFrom(from meta.TrashKey, limit uint32) {
 			next = v.lastName.NextOfOrphan(next)
 		}
 		if v.request.Flags&meta.WithDetails != 0 {
-			v.finish(meta.TrashBookmarkReply(sealBookmark(next, v.request.At)))
+			v.finish(meta.TrashBookmarkReply(v.who.intake.sealBookmark(next, v.request.At)))
 			return
 		}
 		v.listFrom(next, 0)

@@ -1,8 +1,6 @@
-package gateway
+package intake
 
 import (
-	"slices"
-
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/voter"
 	"ledgerline/meta"
@@ -28,12 +26,12 @@ type followUps struct {
 	waiting [2][]*followUp
 	turn    int
 	// waitingOf counts them by connection.
-	waitingOf map[*identity]int
+	waitingOf map[*Conn]int
 }
 
 func (f *followUps) add(e *followUp) {
 	if f.waitingOf == nil {
-		f.waitingOf = map[*identity]int{}
+		f.waitingOf = map[*Conn]int{}
 	}
 	line := min(f.waitingOf[e.who]/fewFollowUps, 1)
 	f.waiting[line] = append(f.waiting[line], e)
@@ -67,7 +65,7 @@ func (f *followUps) take(room bool) *followUp {
 // request itself, or a read that looks for its place. The request is sent again
 // only after a vote has said that it had no effect, so a refusal is always true.
 type followUp struct {
-	who     *identity
+	who     *Conn
 	request meta.Request
 	// to is given exactly one reply, with tag.
 	to       voter.Recipient
@@ -85,22 +83,19 @@ type followUp struct {
 	steps      int
 }
 
-func newFollowUp(who *identity, r voter.Request) *followUp {
-	e := &followUp{who: who, to: r.To, tag: r.Tag, since: who.gateway.ticks}
-	// The call has passed check. Decoding it apart from its caller keeps its As.
-	_ = e.request.Decode(string(r.Call[len(who.encoded):]))
-	return e
+func newFollowUp(who *Conn, r voter.Request) *followUp {
+	return &followUp{who: who, request: *who.RequestIn(r), to: r.To, tag: r.Tag, since: who.intake.ticks}
 }
 
-// submitHeavy is submitNow for a request that was heavy when it came.
-func (g *gateway) submitHeavy(who *identity, r voter.Request) {
+// submitHeavy is dispatch for a request that was heavy when it came.
+func (in *Intake) submitHeavy(who *Conn, r voter.Request) {
 	e := newFollowUp(who, r)
 	e.next = e.sendRequest
 	e.enqueue()
 }
 
 // Resend implements voter.Resender.
-func (who *identity) Resend(r voter.Request, why meta.Code) {
+func (who *Conn) Resend(r voter.Request, why meta.Code) {
 	if why == meta.Cached {
 		newBlockedWrite(who, r).Resend(r, why)
 		return
@@ -114,27 +109,27 @@ func (who *identity) Resend(r voter.Request, why meta.Code) {
 func (e *followUp) enqueue() {
 	a := e.who.account
 	a.followUps.add(e)
-	e.who.gateway.startFollowUps(a)
+	e.who.intake.startFollowUps(a)
 }
 
 func (e *followUp) isLate() bool {
-	return e.who.gateway.ticks-e.since > followUpWaitTicks && !e.tookEffect
+	return e.who.intake.ticks-e.since > followUpWaitTicks && !e.tookEffect
 }
 
 // startFollowUps gives a caller's free turns to the follow-ups that wait.
-func (g *gateway) startFollowUps(a *account) {
+func (in *Intake) startFollowUps(a *Account) {
 	for {
-		e := a.followUps.take(a.followUps.running < a.quota.followUps)
+		e := a.followUps.take(a.followUps.running < a.quota.FollowUps)
 		if e == nil {
 			return
 		}
 		if e.isLate() {
-			g.overQuota.Add(1)
-			e.to.Deliver(e.tag, tooManyCalls.Reply())
+			in.overQuota.Add(1)
+			e.to.Deliver(e.tag, TooManyCalls.Reply())
 			continue
 		}
 		a.followUps.running++
-		g.ready = append(g.ready, e)
+		in.ready = append(in.ready, e)
 	}
 }
 
@@ -142,22 +137,22 @@ func (g *gateway) startFollowUps(a *account) {
 // flush, because the voter cannot take requests while it answers.
 func (e *followUp) Deliver(_ uint64, reply []byte) {
 	e.reply = reply
-	g := e.who.gateway
-	g.ready = append(g.ready, e)
+	in := e.who.intake
+	in.ready = append(in.ready, e)
 }
 
-func (g *gateway) runFollowUps() {
-	for i := 0; i < len(g.ready); i++ {
-		e := g.ready[i]
+func (in *Intake) runFollowUps() {
+	for i := 0; i < len(in.ready); i++ {
+		e := in.ready[i]
 		e.next()
-		g.startFollowUps(e.who.account)
+		in.startFollowUps(e.who.account)
 	}
-	clear(g.ready)
-	g.ready = g.ready[:0]
+	clear(in.ready)
+	in.ready = in.ready[:0]
 }
 
 func (e *followUp) finish(reply []byte) {
-	if e.tookEffect && codeOf(reply).Refused() {
+	if e.tookEffect && CodeOf(reply).Refused() {
 		reply = meta.OutcomeUnknown.Reply()
 	}
 	e.who.account.followUps.running--
@@ -168,21 +163,19 @@ func (e *followUp) finish(reply []byte) {
 func (e *followUp) progress() {
 	e.steps++
 	if e.steps <= meta.MaxLinks {
-		e.since = e.who.gateway.ticks
+		e.since = e.who.intake.ticks
 	}
 }
 
 // send submits a request for an encoded caller.
 func (e *followUp) send(caller []byte, request *meta.Request, next func()) {
-	g := e.who.gateway
-	if g.ticks-e.since > followUpTicks {
-		e.finish(keepsChanging.Reply())
+	in := e.who.intake
+	if in.ticks-e.since > followUpTicks {
+		e.finish(KeepsChanging.Reply())
 		return
 	}
 	e.next = next
-	call := request.Append(slices.Clone(caller))
-	step := voter.Request{Op: request.Op, Weight: request.Weight(), Call: call, To: e}
-	g.enqueue(queuedCall{who: e.who, request: step, ofFollowUp: true})
+	in.enqueue(queuedCall{who: e.who, request: callOf(caller, request, e), ofFollowUp: true})
 }
 
 func (e *followUp) sendRequest() { e.send(e.who.encoded, &e.request, e.heedAnswer) }
@@ -202,7 +195,7 @@ func (e *followUp) mayTryOtherLinks() bool {
 
 // heedAnswer acts on an answer to the request itself.
 func (e *followUp) heedAnswer() {
-	code := codeOf(e.reply)
+	code := CodeOf(e.reply)
 	switch {
 	case code == meta.NeedsHeavy && e.request.Flags&meta.Heavy == 0:
 		e.request.Flags |= meta.Heavy
@@ -212,7 +205,7 @@ func (e *followUp) heedAnswer() {
 		s := &search{followUp: e}
 		s.askPlaces(meta.Place{})
 	case code == meta.NeedsHeavy || code == meta.PlaceNeeded:
-		e.finish(keepsChanging.Reply())
+		e.finish(KeepsChanging.Reply())
 	case code == meta.Cached:
 		e.awaitCacheLeases()
 	case e.tookEffect && e.request.ID != 0 && (code == meta.SessionEnded || code == meta.StaleRequest):
@@ -229,7 +222,7 @@ func (e *followUp) heedAnswer() {
 // ask sends a read or a Pin, as heavy if it proves to need that, and passes on the voted reply.
 func (e *followUp) ask(caller []byte, request meta.Request, then func(*meta.Reply)) {
 	e.send(caller, &request, func() {
-		if codeOf(e.reply) == meta.NeedsHeavy && request.Flags&meta.Heavy == 0 {
+		if CodeOf(e.reply) == meta.NeedsHeavy && request.Flags&meta.Heavy == 0 {
 			request.Flags |= meta.Heavy
 			e.ask(caller, request, then)
 			return
@@ -263,7 +256,8 @@ func (e *followUp) passOn(then func(*meta.Reply)) {
 	}
 }
 
-func codeOf(reply []byte) meta.Code {
+// CodeOf returns the code of an encoded reply.
+func CodeOf(reply []byte) meta.Code {
 	if len(reply) == 0 {
 		return meta.OutcomeUnknown
 	}

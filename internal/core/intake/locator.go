@@ -1,18 +1,11 @@
-package gateway
+package intake
 
 import (
 	"fmt"
-	"slices"
-	"strings"
 
 	"ledgerline/internal/core/locator"
 	"ledgerline/meta"
 )
-
-func (s *Setting) cellIndex() int {
-	isOwn := func(cell string) bool { return strings.HasPrefix(cell+" ", s.Cell+" ") }
-	return max(slices.IndexFunc(s.Cells, isOwn), 0) // a cluster of one cell need not list it
-}
 
 // bindLocator gives a request the guards that keep it from giving one file the blob of another.
 // No reader would honour that, and a collection asks only the blob's own file whether it is still needed.

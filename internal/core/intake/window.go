@@ -1,4 +1,4 @@
-package gateway
+package intake
 
 import (
 	"cmp"
@@ -13,7 +13,7 @@ const (
 	// A read takes a place in the gateway's window for each pageBytes that its
 	// connection's latest replies have held. Together they still fit a seat's link.
 	pageBytes    = 16 << 10
-	gatewayBulky = 3584
+	GatewayBulky = 3584
 	// A connection whose replies are no larger than that has room to ride out a
 	// slow moment of the cell. Any other may have only largeBytes on their way,
 	// so that a flood does not delay the rounds.
@@ -37,8 +37,8 @@ type window struct {
 
 // bulkyRead is a request on its way through the windows, and then the voter's recipient for it.
 type bulkyRead struct {
-	gateway *gateway
-	who     *identity
+	intake  *Intake
+	who     *Conn
 	request voter.Request
 	since   node.Ticks
 	// passed counts the windows in which it has a place.
@@ -48,19 +48,19 @@ type bulkyRead struct {
 }
 
 func (r *bulkyRead) windows() [3]*window {
-	return [...]*window{&r.who.window, &r.who.account.window, &r.gateway.window}
+	return [...]*window{&r.who.window, &r.who.account.window, &r.intake.window}
 }
 
 func (r *bulkyRead) placesIn(w *window) int {
-	if w == &r.gateway.window {
+	if w == &r.intake.window {
 		return r.pages
 	}
 	return 1
 }
 
-// submitBulky is submit for a read that may have to wait.
-func (g *gateway) submitBulky(who *identity, request voter.Request) {
-	r := &bulkyRead{gateway: g, who: who, request: request, since: g.ticks, pages: who.expectedBytes()/pageBytes + 1}
+// submitBulky is dispatch for a read that may have to wait.
+func (in *Intake) submitBulky(who *Conn, request voter.Request) {
+	r := &bulkyRead{intake: in, who: who, request: request, since: in.ticks, pages: who.expectedBytes()/pageBytes + 1}
 	if !r.advance() {
 		r.request.Call = slices.Clone(request.Call) // or it would keep its whole frame in memory
 	}
@@ -78,34 +78,34 @@ func (r *bulkyRead) advance() bool {
 	}
 	request := r.request
 	request.To = r
-	r.gateway.submitNow(r.who, request)
+	r.intake.dispatch(r.who, request)
 	return true
 }
 
 // Deliver implements voter.Recipient.
 func (r *bulkyRead) Deliver(tag uint64, reply []byte) {
-	if codeOf(reply) == meta.OK {
+	if CodeOf(reply) == meta.OK {
 		r.who.noteReply(len(reply))
 	}
 	windows := r.windows()
 	for _, w := range windows[:r.passed] {
 		if w.taken -= r.placesIn(w); len(w.waiting) > 0 {
-			r.gateway.eased = append(r.gateway.eased, w)
+			r.intake.eased = append(r.intake.eased, w)
 		}
 	}
 	r.request.To.Deliver(tag, reply)
 }
 
 // expectedBytes expects the worst of a connection that has had no bulky reply.
-func (who *identity) expectedBytes() int { return cmp.Or(who.bulkyBytes, meta.MaxReplyBytes) }
+func (who *Conn) expectedBytes() int { return cmp.Or(who.bulkyBytes, meta.MaxReplyBytes) }
 
-func (who *identity) noteReply(bytes int) {
+func (who *Conn) noteReply(bytes int) {
 	mean := cmp.Or(who.bulkyBytes, bytes)
 	who.bulkyBytes = mean + (bytes-mean)/16
 	who.sizeWindow()
 }
 
-func (who *identity) sizeWindow() {
+func (who *Conn) sizeWindow() {
 	if who.window.places = connectionBulky; who.expectedBytes() > pageBytes {
 		who.window.places = largeBytes / who.expectedBytes()
 	}
@@ -113,15 +113,15 @@ func (who *identity) sizeWindow() {
 
 // admitWaiting fills the places that replies have freed. It is not done in
 // Deliver, because the voter cannot take requests while it answers.
-func (g *gateway) admitWaiting() {
-	for i := 0; i < len(g.eased); i++ {
-		w := g.eased[i]
+func (in *Intake) admitWaiting() {
+	for i := 0; i < len(in.eased); i++ {
+		w := in.eased[i]
 		for len(w.waiting) > 0 && w.taken < w.places {
 			r := w.waiting[0]
 			w.waiting[0], w.waiting = nil, w.waiting[1:]
-			if g.ticks-r.since > bulkyTicks {
-				g.overQuota.Add(1)
-				r.Deliver(r.request.Tag, tooManyCalls.Reply())
+			if in.ticks-r.since > bulkyTicks {
+				in.overQuota.Add(1)
+				r.Deliver(r.request.Tag, TooManyCalls.Reply())
 				continue
 			}
 			w.taken += r.placesIn(w)
@@ -129,6 +129,6 @@ func (g *gateway) admitWaiting() {
 			r.advance()
 		}
 	}
-	clear(g.eased)
-	g.eased = g.eased[:0]
+	clear(in.eased)
+	in.eased = in.eased[:0]
 }

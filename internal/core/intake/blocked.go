@@ -1,4 +1,4 @@
-package gateway
+package intake
 
 import (
 	"slices"
@@ -14,8 +14,8 @@ import (
 const (
 	// promptTries follow each other without a rest, since live holders release within a round trip or two.
 	promptTries = 3
-	// After those, a write rests for a quarter of the time that it has waited, up to longestRestTicks.
-	longestRestTicks = node.Tenth / 4
+	// After those, a write rests for a quarter of the time that it has waited, up to LongestRestTicks.
+	LongestRestTicks = node.Tenth / 4
 	// blockedTicks is several times a cache lease's life. A write waits so long only while lease time stands still.
 	blockedTicks = 2 * node.Second
 )
@@ -41,19 +41,19 @@ type blockedWrites struct {
 }
 
 // rest has a blocked write sent again, unless it has waited too long or its client has left.
-func (g *gateway) rest(who *identity, b *blockage, send func()) (accepted bool) {
+func (in *Intake) rest(who *Conn, b *blockage, send func()) (accepted bool) {
 	if b.tries == 0 {
-		b.since = g.ticks
+		b.since = in.ticks
 	}
 	b.tries++
-	waited := g.ticks - b.since
+	waited := in.ticks - b.since
 	switch {
-	case waited > blockedTicks || who.connected.Err() != nil:
+	case waited > blockedTicks || who.client.HasLeft():
 		return false
 	case b.tries <= promptTries:
-		g.blocked.due = append(g.blocked.due, send)
+		in.blocked.due = append(in.blocked.due, send)
 	default:
-		g.blocked.resting = append(g.blocked.resting, restingWrite{g.ticks + min(waited/4, longestRestTicks), send})
+		in.blocked.resting = append(in.blocked.resting, restingWrite{in.ticks + min(waited/4, LongestRestTicks), send})
 	}
 	return true
 }
@@ -78,12 +78,12 @@ func (w *blockedWrites) sendDue() {
 
 // blockedWrite is a light write that is blocked. It takes none of its caller's few turns for follow-ups.
 type blockedWrite struct {
-	who     *identity
+	who     *Conn
 	request voter.Request
 	blockage
 }
 
-func newBlockedWrite(who *identity, r voter.Request) *blockedWrite {
+func newBlockedWrite(who *Conn, r voter.Request) *blockedWrite {
 	w := &blockedWrite{who: who, request: r}
 	w.request.Call = slices.Clone(r.Call)
 	w.request.Resender = w
@@ -96,21 +96,21 @@ func (w *blockedWrite) Resend(r voter.Request, why meta.Code) {
 		w.who.Resend(r, why)
 		return
 	}
-	accepted := w.who.gateway.rest(w.who, &w.blockage, w.send)
+	accepted := w.who.intake.rest(w.who, &w.blockage, w.send)
 	if !accepted {
 		r.To.Deliver(r.Tag, stillCached.Reply())
 	}
 }
 
 func (w *blockedWrite) send() {
-	w.who.gateway.enqueue(queuedCall{who: w.who, request: w.request, ofFollowUp: true})
+	w.who.intake.enqueue(queuedCall{who: w.who, request: w.request, ofFollowUp: true})
 }
 
 // awaitCacheLeases is for a follow-up whose request is blocked. It keeps its turn meanwhile.
 func (e *followUp) awaitCacheLeases() {
-	g := e.who.gateway
+	in := e.who.intake
 	e.next = e.sendRequest
-	accepted := g.rest(e.who, &e.blockage, func() { g.ready = append(g.ready, e) })
+	accepted := in.rest(e.who, &e.blockage, func() { in.ready = append(in.ready, e) })
 	if !accepted {
 		e.finish(stillCached.Reply())
 	}
