@@ -13,13 +13,13 @@ const lockCount = 1024
 
 // Namespace is what the generator knows of the tree that it made: 24 bytes a
 // file, and a detail for each that has been leased or had attributes written.
-// Of a sown tree it holds only what a run has touched.
+// Of a large sown tree it holds only what a run has touched.
 type Namespace struct {
 	epoch time.Time
 	plan  Plan
 	naming.Speller
 	volumeNames [volumeCount]string
-	// tree is sown if that is set, and otherwise filled.
+	// tree is a share's, or else filled. sown is nil unless the tables leave that share out.
 	tree
 	filled layout
 	sown   *sown

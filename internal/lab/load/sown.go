@@ -45,14 +45,45 @@ type sownFiles struct {
 }
 
 // NewSown returns the namespace of a share, counted from 0, of a cluster that was sown by a plan.
-// Its time and memory do not depend on the number of files.
+// Beyond sampledFiles, its time and memory do not depend on the number of files.
 func NewSown(plan sow.Plan, index int) *Namespace {
+	if plan.Namespace.Files <= sampledFiles {
+		return newTabled(plan, index)
+	}
+	return newSparse(plan, index)
+}
+
+func newShare(plan sow.Plan, index int) (*Namespace, *sown) {
 	share := plan.Share(index)
 	ns := newNamespace(Plan{plan.Namespace, plan.Seed, share.Prefix()}, share.Speller)
-	ns.sown = &sown{share: share, sampled: sampledFiles}
-	ns.tree = ns.sown
-	ns.files.skip(share.Files())
-	ns.dirs.skip(share.Dirs())
+	s := &sown{share: share, sampled: sampledFiles}
+	ns.tree = s
+	return ns, s
+}
+
+// newTabled writes the whole share into the tables, as a fill would have. Those can be
+// fetched ahead, whereas each look into a sparse namespace is a chain of cache misses.
+func newTabled(plan sow.Plan, index int) *Namespace {
+	ns, s := newShare(plan, index)
+	ns.files.extend(s.share.Files())
+	ns.spots.extend(s.share.Files())
+	ns.dirs.extend(s.share.Dirs())
+	for id := range dirID(s.share.Dirs()) {
+		files := s.describe(id, ns.dir(id))
+		for i := files.First; i < files.End(); i++ {
+			*ns.files.at(i) = s.fileIn(id, i)
+			ns.spots.at(i).Store(i)
+		}
+	}
+	return ns
+}
+
+// newSparse remembers only what a run touches.
+func newSparse(plan sow.Plan, index int) *Namespace {
+	ns, s := newShare(plan, index)
+	ns.sown = s
+	ns.files.skip(s.share.Files())
+	ns.dirs.skip(s.share.Dirs())
 	return ns
 }
 
@@ -80,7 +111,7 @@ func (ns *Namespace) TakeShare(ctx context.Context, conn Conn) error {
 	return nil
 }
 
-// hasFile and hasDir are false in a namespace that was filled, where s is nil.
+// hasFile and hasDir are false in a namespace that is not sparse, where s is nil.
 func (s *sown) hasFile(id fileID) bool { return s != nil && uint32(id) < s.share.Files() }
 func (s *sown) hasDir(id dirID) bool   { return s != nil && uint32(id) < s.share.Dirs() }
 
@@ -89,7 +120,7 @@ func (s *sown) hold(id fileID) *file {
 	files := &s.files[id%lockCount]
 	f, changed := files.changed[id]
 	if !changed {
-		f = file{inode: uint32(s.share.FileNumber(uint32(id))), dir: s.homeOf(uint32(id)), state: present}
+		f = s.fileIn(s.homeOf(uint32(id)), uint32(id))
 	}
 	files.held, files.was = f, f
 	return &files.held
@@ -117,14 +148,25 @@ func (s *sown) changedFiles() (ids []fileID) {
 func (s *sown) dir(id dirID) *dir {
 	known, found := s.dirs.Load(id)
 	if !found {
-		shape := s.share.Dir(uint32(id))
-		d := &dir{depth: uint16(shape.Depth), volume: uint8(shape.Volume)}
-		d.inode.Store(meta.InCell(s.share.Cell(shape.Volume), s.share.DirNumber(uint32(id))))
-		d.entries.Store(int32(shape.Subdirs.Count + shape.Files.Count))
-		d.moveTo(place{dir: dirID(shape.Parent)})
+		d := new(dir)
+		s.describe(id, d)
 		known, _ = s.dirs.LoadOrStore(id, d)
 	}
 	return known.(*dir)
+}
+
+// describe fills in a directory as it was sown, and returns its files.
+func (s *sown) describe(id dirID, d *dir) sow.Run {
+	shape := s.share.Dir(uint32(id))
+	d.depth, d.volume = uint16(shape.Depth), uint8(shape.Volume)
+	d.inode.Store(meta.InCell(s.share.Cell(shape.Volume), s.share.DirNumber(uint32(id))))
+	d.entries.Store(int32(shape.Subdirs.Count + shape.Files.Count))
+	d.moveTo(place{dir: dirID(shape.Parent)})
+	return shape.Files
+}
+
+func (s *sown) fileIn(home dirID, id uint32) file {
+	return file{inode: uint32(s.share.FileNumber(id)), dir: home, state: present}
 }
 
 func (s *sown) occupant(spot uint32) fileID {

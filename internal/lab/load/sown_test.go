@@ -2,6 +2,7 @@ package load
 
 import (
 	"errors"
+	"reflect"
 	"runtime"
 	"strings"
 	"sync/atomic"
@@ -54,7 +55,7 @@ func TestAnHonestSownServicePasses(t *testing.T) {
 			w := everything()
 			change(w)
 			plan := planFor(t, w, 1, name == "deep")
-			ns := NewSown(plan, 0)
+			ns := newSparse(plan, 0)
 			wantClean(t, offer(t, sownService(t, plan, unaltered), ns, w, defect{}))
 			if ns.Checked() == 0 {
 				t.Error("nothing was checked")
@@ -66,7 +67,7 @@ func TestAnHonestSownServicePasses(t *testing.T) {
 func TestADefectIsCaughtUnderSowing(t *testing.T) {
 	catchDefects(t, func(t *testing.T, w *workload.Workload) (*modelService, *Namespace) {
 		plan := planFor(t, w, 1, false)
-		return sownService(t, plan, unaltered), NewSown(plan, 0)
+		return sownService(t, plan, unaltered), newSparse(plan, 0)
 	})
 }
 
@@ -76,13 +77,13 @@ func TestEachShareServesOneRun(t *testing.T) {
 	plan := planFor(t, w, 2, false)
 	s := sownService(t, plan, unaltered)
 	for index := range plan.Shares {
-		ns := NewSown(plan, index)
+		ns := newSparse(plan, index)
 		err := ns.TakeShare(t.Context(), s)
 		if err != nil {
 			t.Fatal(err)
 		}
 		wantClean(t, offer(t, s, ns, w, defect{}))
-		err = NewSown(plan, index).TakeShare(t.Context(), s)
+		err = newSparse(plan, index).TakeShare(t.Context(), s)
 		if !errors.Is(err, ErrShareUsed) {
 			t.Errorf("taking a share again ended with %v", err)
 		}
@@ -111,7 +112,7 @@ func TestOneAlteredSownRecordIsCaught(t *testing.T) {
 					}
 				}
 			})
-			ns := NewSown(plan, 0)
+			ns := newSparse(plan, 0)
 			err := ns.Verify(t.Context(), s.conns(), func(int) {})
 			if found := strings.Join(ns.Violations(), "\n"); err != nil || !strings.Contains(found, c.want) {
 				t.Errorf("want a violation with %q, got %v and:\n%s", c.want, err, found)
@@ -135,7 +136,7 @@ func TestOneLostWriteIsCaughtOutsideTheSample(t *testing.T) {
 			w := everything()
 			w.Mix = c.mix
 			plan := planFor(t, w, 1, false)
-			s, ns := sownService(t, plan, unaltered), NewSown(plan, 0)
+			s, ns := sownService(t, plan, unaltered), newSparse(plan, 0)
 			ns.sown.sampled = 1
 			var last atomic.Pointer[meta.Request]
 			wantClean(t, offer(t, s, ns, w, defect{after: func(e *exchange) {
@@ -172,11 +173,36 @@ func TestReadingSownFilesLeavesNoneRemembered(t *testing.T) {
 	w := everything()
 	w.Mix = workload.Mix{workload.Stat: 1, workload.List: 1, workload.GetXattr: 1}
 	plan := planFor(t, w, 1, false)
-	ns := NewSown(plan, 0)
+	ns := newSparse(plan, 0)
 	wantClean(t, offer(t, sownService(t, plan, unaltered), ns, w, defect{}))
 	if remembered := len(ns.sown.changedFiles()); remembered > 0 || ns.Files() != w.Namespace.Files {
 		t.Errorf("%d files of %d are remembered", remembered, ns.Files())
 	}
+}
+
+// So whatever the tests above catch in a sparse namespace, one in tables catches too.
+func TestASmallShareIsInTablesAndAsTheSparseFormHasIt(t *testing.T) {
+	t.Parallel()
+	w := everything()
+	plan := planFor(t, w, 2, false)
+	tabled, sparse := NewSown(plan, 1), newSparse(plan, 1)
+	if tabled.sown != nil || tabled.Files() != sparse.Files() || tabled.Dirs() != sparse.Dirs() {
+		t.Fatalf("it has %d files in %d directories, want %d in %d, and in tables", tabled.Files(), tabled.Dirs(), sparse.Files(), sparse.Dirs())
+	}
+	for id := range dirID(tabled.dirs.len()) {
+		if !reflect.DeepEqual(tabled.dir(id), sparse.dir(id)) {
+			t.Fatalf("directory %d differs", id)
+		}
+	}
+	for spot := range tabled.spotCount() {
+		id := sparse.occupant(spot)
+		if tabled.occupant(spot) != id || *tabled.lock(id) != *sparse.lock(id) {
+			t.Fatalf("the file in spot %d differs", spot)
+		}
+		tabled.unlock(id)
+		sparse.unlock(id)
+	}
+	wantClean(t, offer(t, sownService(t, plan, unaltered), tabled, w, defect{}))
 }
 
 func TestAGeneratorOfABillionSownFilesBeginsSmall(t *testing.T) {
