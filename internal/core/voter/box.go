@@ -68,7 +68,9 @@ type box struct {
 
 // contents are a box's requests, which outlast it if they are sent again.
 type contents struct {
-	calls     []byte
+	calls []byte
+	// draft says that the calls still lie in a spare, and have never been sent.
+	draft     bool
 	callBytes int
 	// replyBytes is the most that the replies can hold.
 	replyBytes int
@@ -99,19 +101,6 @@ type waiter struct {
 
 func newBox(gateway string, id uint64, c class, now node.Ticks) *box {
 	return &box{gateway: gateway, id: id, class: c, openedAt: now, deadline: now + leaderTicks, closesAt: now + boxTicks}
-}
-
-// size is the recent mean of a class's bundles. A new box takes room for half as
-// much again at once, since growing by steps made a quarter of a gateway's garbage.
-type size struct{ calls, bytes int }
-
-func (s *size) observe(b *box) {
-	s.calls += (b.count - s.calls) / 2
-	s.bytes += (len(b.calls) - s.bytes) / 2
-}
-
-func (b *box) reserve(s size) {
-	b.calls, b.waiting = make([]byte, 0, s.bytes*3/2), make([]waiter, 0, s.calls*3/2)
 }
 
 // fits keeps a bulky read out of a bundle in which others' replies might leave no room for its own.

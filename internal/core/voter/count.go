@@ -71,6 +71,9 @@ func (v *Voter) cast(from *node.Peer, statement *wire.Statement, replies []*wire
 			v.linkTo(from.ID).bypassed = true
 		}
 		bypasses := relayed && v.ticks >= v.linkTo(from.ID).mendingUntil
+		if b.ballots == nil {
+			b.ballots = make([]ballot, 0, wire.SeatCount)
+		}
 		b.ballots = append(b.ballots, ballot{from: from, statement: statement, Reply: reply, relayed: relayed, bypasses: bypasses})
 		v.count(b)
 	}
@@ -188,13 +191,15 @@ func (v *Voter) seatsFor(ballots []ballot) (n int) {
 }
 
 func (v *Voter) release(b *box, packed []byte) {
-	replies := slices.AppendSeq(make([][]byte, 0, b.count), wire.Items(packed))
+	replies := slices.AppendSeq(v.spareReplies.take(), wire.Items(packed))
 	if len(replies) != b.count {
 		v.giveUp(b) // two variants are broken alike, which is beyond the promises
 		return
 	}
 	v.traffic.voted(b, v.env.Now())
 	v.answer(b, replies)
+	clear(replies)
+	v.spareReplies.give(replies, mostSpareWaiters)
 }
 
 // weigh compares each ballot that has a place with the agreed reply, once, and reports dissent.

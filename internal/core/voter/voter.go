@@ -81,7 +81,6 @@ type Voter struct {
 	nextID, answeredBelow uint64
 
 	filling [classes]*box
-	sizes   [classes]size
 	unsent  []*box
 	boxes   map[uint64]*box
 	// byAge holds every box until it has been swept, oldest first.
@@ -89,6 +88,10 @@ type Voter struct {
 	pendingCalls int
 	pendingBytes int
 	pace         pace
+
+	spareCalls   spares[byte]
+	spareWaiters spares[waiter]
+	spareReplies spares[[]byte]
 
 	// minorityUntil is how long it takes itself to be short of links after a bundle found only a minority.
 	minorityUntil node.Ticks
@@ -125,7 +128,9 @@ func (v *Voter) Submit(r Request) {
 		v.nextID++
 		b = newBox(v.env.Self().ID, v.nextID, class, v.ticks)
 		b.arrivedAt = v.env.Now()
-		b.reserve(v.sizes[class])
+		b.calls = v.spareCalls.take()
+		b.draft = true
+		b.waiting = v.spareWaiters.take()
 		v.filling[class] = b
 		v.queue(b)
 	}
@@ -166,7 +171,7 @@ func (v *Voter) Flush() {
 		for _, b := range boxes {
 			v.dropBarred(b)
 			if !b.answered {
-				v.sizes[b.class].observe(b)
+				v.endDraft(b)
 				submission.Bundles = append(submission.Bundles, b.send(v.view, v.wantsRelay()))
 			}
 		}
@@ -351,6 +356,8 @@ func (v *Voter) answer(b *box, replies [][]byte) {
 	}
 	v.pendingCalls -= len(b.waiting)
 	v.pendingBytes -= b.callBytes
+	clear(b.waiting)
+	v.spareWaiters.give(b.waiting, mostSpareWaiters)
 	b.answered, b.waiting, b.calls = true, nil, nil
 	if v.filling[b.class] == b {
 		v.filling[b.class] = nil
