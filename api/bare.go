@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 
 	"ledgerline/meta"
 )
@@ -80,7 +81,10 @@ type BareReader struct {
 
 // Next returns a frame, whose body is the caller's to keep. The error is io.EOF
 // only between frames, and wraps meta.Invalid if the frame is too large.
-func (r *BareReader) Next() (kind Kind, body []byte, err error) {
+func (r *BareReader) Next() (kind Kind, body []byte, err error) { return r.NextIn(nil) }
+
+// NextIn is Next, but the body may lie in room, which the reader does not keep.
+func (r *BareReader) NextIn(room []byte) (kind Kind, body []byte, err error) {
 	if err := r.fill(r.header[:], 0); err != nil {
 		return 0, nil, err
 	}
@@ -88,10 +92,16 @@ func (r *BareReader) Next() (kind Kind, body []byte, err error) {
 	if size > r.MaxBodyBytes {
 		return 0, nil, fmt.Errorf("%w: a frame holds at most %d bytes", meta.Invalid, r.MaxBodyBytes)
 	}
-	if r.body == nil {
+	borrowed := r.body == nil && size < len(room)
+	if borrowed {
+		r.body = room[:size]
+	} else if r.body == nil {
 		r.body = make([]byte, size)
 	}
 	if err := r.fill(r.body, BareHeaderBytes); err != nil {
+		if borrowed {
+			r.body = slices.Clone(r.body)
+		}
 		return 0, nil, err
 	}
 	body, r.body, r.read = r.body, nil, 0

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -87,10 +88,15 @@ func (b *bare) takeTurn() {
 	}()
 }
 
+// spareRooms each hold a frame until its requests have been copied into their batch.
+var spareRooms = sync.Pool{New: func() any { return new([turnBytes]byte) }}
+
 // receive takes every whole frame that can be read now, and reports whether more may come.
 func (b *bare) receive() bool {
+	room := spareRooms.Get().(*[turnBytes]byte)
+	defer spareRooms.Put(room)
 	for {
-		kind, items, err := b.frames.Next()
+		kind, items, err := b.frames.NextIn(room[:])
 		if err == os.ErrDeadlineExceeded {
 			return true
 		} else if err == nil {
