@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ledgerline/internal/lab/naming"
@@ -28,8 +29,10 @@ var ErrShareUsed = errors.New("another run has used it")
 // of files and directories, for which the tables hold nothing. What it lacks is as it was sown.
 type sown struct {
 	share sow.Share
-	// dirs has a *dir for each dirID that has been looked at.
-	dirs sync.Map
+	// dirs has those that have been looked at.
+	dirs sparse[atomic.Pointer[dir]]
+	// hasHeir and isChanged spare most files a look into heirs and files.
+	hasHeir, isChanged marks
 	// heirs has the fileID in each spot whose own file has been replaced.
 	heirs sync.Map
 	// files[i] is guarded by the namespace's locks[i].
@@ -50,7 +53,7 @@ func NewSown(plan sow.Plan, index int) *Namespace {
 	if plan.Namespace.Files <= sampledFiles {
 		return newTabled(plan, index)
 	}
-	return newSparse(plan, index)
+	return newUntabled(plan, index)
 }
 
 func newShare(plan sow.Plan, index int) (*Namespace, *sown) {
@@ -78,10 +81,12 @@ func newTabled(plan sow.Plan, index int) *Namespace {
 	return ns
 }
 
-// newSparse remembers only what a run touches.
-func newSparse(plan sow.Plan, index int) *Namespace {
+// newUntabled remembers only what a run touches.
+func newUntabled(plan sow.Plan, index int) *Namespace {
 	ns, s := newShare(plan, index)
 	ns.sown = s
+	s.dirs = newSparse[atomic.Pointer[dir]](s.share.Dirs())
+	s.hasHeir, s.isChanged = newMarks(s.share.Files()), newMarks(s.share.Files())
 	ns.files.skip(s.share.Files())
 	ns.dirs.skip(s.share.Dirs())
 	return ns
@@ -118,8 +123,10 @@ func (s *sown) hasDir(id dirID) bool   { return s != nil && uint32(id) < s.share
 // hold returns a file whose lock has just been taken. It lasts until release.
 func (s *sown) hold(id fileID) *file {
 	files := &s.files[id%lockCount]
-	f, changed := files.changed[id]
-	if !changed {
+	var f file
+	if s.isChanged.has(uint32(id)) {
+		f = files.changed[id]
+	} else {
 		f = s.fileIn(s.homeOf(uint32(id)), uint32(id))
 	}
 	files.held, files.was = f, f
@@ -135,6 +142,7 @@ func (s *sown) release(id fileID) {
 		files.changed = map[fileID]file{}
 	}
 	files.changed[id] = files.held
+	s.isChanged.add(uint32(id))
 }
 
 // changedFiles lists the files that are not as they were sown. No load may be running.
@@ -146,13 +154,13 @@ func (s *sown) changedFiles() (ids []fileID) {
 }
 
 func (s *sown) dir(id dirID) *dir {
-	known, found := s.dirs.Load(id)
-	if !found {
+	known := s.dirs.at(uint32(id))
+	if known.Load() == nil {
 		d := new(dir)
 		s.describe(id, d)
-		known, _ = s.dirs.LoadOrStore(id, d)
+		known.CompareAndSwap(nil, d)
 	}
-	return known.(*dir)
+	return known.Load()
 }
 
 // describe fills in a directory as it was sown, and returns its files.
@@ -170,11 +178,16 @@ func (s *sown) fileIn(home dirID, id uint32) file {
 }
 
 func (s *sown) occupant(spot uint32) fileID {
-	heir, replaced := s.heirs.Load(spot)
-	if replaced {
-		return heir.(fileID)
+	if !s.hasHeir.has(spot) {
+		return fileID(spot)
 	}
-	return fileID(spot)
+	heir, _ := s.heirs.Load(spot)
+	return heir.(fileID)
+}
+
+func (s *sown) bequeath(spot uint32, heir fileID) {
+	s.heirs.Store(spot, heir)
+	s.hasHeir.add(spot)
 }
 
 func (s *sown) homeOf(spot uint32) dirID { return dirID(s.share.HomeOf(spot).Dir) }
@@ -200,10 +213,10 @@ func (s *sown) dirsToVerify() (ids []dirID) {
 	for id := uint32(0); id < s.share.Dirs(); id += s.sampleStride() {
 		ids = append(ids, dirID(id))
 	}
-	for id, known := range s.dirs.Range {
-		d := known.(*dir)
-		if d.changed.Load() != 0 || d.changing.Load() != 0 {
-			ids = append(ids, id.(dirID))
+	for id := range s.share.Dirs() {
+		d := s.dirs.at(id).Load()
+		if d != nil && (d.changed.Load() != 0 || d.changing.Load() != 0) {
+			ids = append(ids, dirID(id))
 		}
 	}
 	slices.Sort(ids)

@@ -55,7 +55,7 @@ func TestAnHonestSownServicePasses(t *testing.T) {
 			w := everything()
 			change(w)
 			plan := planFor(t, w, 1, name == "deep")
-			ns := newSparse(plan, 0)
+			ns := newUntabled(plan, 0)
 			wantClean(t, offer(t, sownService(t, plan, unaltered), ns, w, defect{}))
 			if ns.Checked() == 0 {
 				t.Error("nothing was checked")
@@ -67,7 +67,7 @@ func TestAnHonestSownServicePasses(t *testing.T) {
 func TestADefectIsCaughtUnderSowing(t *testing.T) {
 	catchDefects(t, func(t *testing.T, w *workload.Workload) (*modelService, *Namespace) {
 		plan := planFor(t, w, 1, false)
-		return sownService(t, plan, unaltered), newSparse(plan, 0)
+		return sownService(t, plan, unaltered), newUntabled(plan, 0)
 	})
 }
 
@@ -77,13 +77,13 @@ func TestEachShareServesOneRun(t *testing.T) {
 	plan := planFor(t, w, 2, false)
 	s := sownService(t, plan, unaltered)
 	for index := range plan.Shares {
-		ns := newSparse(plan, index)
+		ns := newUntabled(plan, index)
 		err := ns.TakeShare(t.Context(), s)
 		if err != nil {
 			t.Fatal(err)
 		}
 		wantClean(t, offer(t, s, ns, w, defect{}))
-		err = newSparse(plan, index).TakeShare(t.Context(), s)
+		err = newUntabled(plan, index).TakeShare(t.Context(), s)
 		if !errors.Is(err, ErrShareUsed) {
 			t.Errorf("taking a share again ended with %v", err)
 		}
@@ -112,7 +112,7 @@ func TestOneAlteredSownRecordIsCaught(t *testing.T) {
 					}
 				}
 			})
-			ns := newSparse(plan, 0)
+			ns := newUntabled(plan, 0)
 			err := ns.Verify(t.Context(), s.conns(), func(int) {})
 			if found := strings.Join(ns.Violations(), "\n"); err != nil || !strings.Contains(found, c.want) {
 				t.Errorf("want a violation with %q, got %v and:\n%s", c.want, err, found)
@@ -136,7 +136,7 @@ func TestOneLostWriteIsCaughtOutsideTheSample(t *testing.T) {
 			w := everything()
 			w.Mix = c.mix
 			plan := planFor(t, w, 1, false)
-			s, ns := sownService(t, plan, unaltered), newSparse(plan, 0)
+			s, ns := sownService(t, plan, unaltered), newUntabled(plan, 0)
 			ns.sown.sampled = 1
 			var last atomic.Pointer[meta.Request]
 			wantClean(t, offer(t, s, ns, w, defect{after: func(e *exchange) {
@@ -173,7 +173,7 @@ func TestReadingSownFilesLeavesNoneRemembered(t *testing.T) {
 	w := everything()
 	w.Mix = workload.Mix{workload.Stat: 1, workload.List: 1, workload.GetXattr: 1}
 	plan := planFor(t, w, 1, false)
-	ns := newSparse(plan, 0)
+	ns := newUntabled(plan, 0)
 	wantClean(t, offer(t, sownService(t, plan, unaltered), ns, w, defect{}))
 	if remembered := len(ns.sown.changedFiles()); remembered > 0 || ns.Files() != w.Namespace.Files {
 		t.Errorf("%d files of %d are remembered", remembered, ns.Files())
@@ -185,7 +185,7 @@ func TestASmallShareIsInTablesAndAsTheSparseFormHasIt(t *testing.T) {
 	t.Parallel()
 	w := everything()
 	plan := planFor(t, w, 2, false)
-	tabled, sparse := NewSown(plan, 1), newSparse(plan, 1)
+	tabled, sparse := NewSown(plan, 1), newUntabled(plan, 1)
 	if tabled.sown != nil || tabled.Files() != sparse.Files() || tabled.Dirs() != sparse.Dirs() {
 		t.Fatalf("it has %d files in %d directories, want %d in %d, and in tables", tabled.Files(), tabled.Dirs(), sparse.Files(), sparse.Dirs())
 	}
