@@ -12,7 +12,7 @@ Every volume now needs a voucher, and reading the vouchers took the right to rea
 
 ## Fix
 
-The client names the voucher that it seeks, and the gateway tells whoever may search the root whether it is there (`gateway/vouchquery.go`).
+The client names the voucher that it seeks, and the gateway tells whoever may search the root whether it is there (`intake/vouchquery.go`).
 To show everybody the list was rejected: its hashes would give away short names that the root's mode hides.
 
 ## Cost, and what remains
