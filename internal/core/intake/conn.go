@@ -55,10 +55,7 @@ func (who *Conn) Admit(calls, request []byte, decoded *meta.Call) ([]byte, error
 		return calls, err
 	}
 	changed, err := who.amend(&decoded.Request)
-	if err != nil {
-		return calls, err
-	}
-	if changed {
+	if err == nil && changed {
 		grown, err = who.rewrite(calls, request, decoded)
 	}
 	if err != nil {

@@ -50,7 +50,7 @@ type Intake struct {
 // New returns the intake of a gateway in the cell of an index.
 func New(env node.Env, cell int) *Intake {
 	in := &Intake{Voter: voter.New(env), env: env, cell: cell, window: window{places: GatewayBulky}}
-	in.queue = flow.NewQueue(outlet{in}, env.Now)
+	in.queue = flow.NewQueue(in, env.Now)
 	return in
 }
 

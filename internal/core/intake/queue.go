@@ -44,33 +44,28 @@ func (c *queuedCall) asksForLease() bool {
 // enqueue sends a call on, or has it wait for its caller's turn.
 func (in *Intake) enqueue(call queuedCall) {
 	if call.asksForLease() && in.ticks < call.who.account.UncachedUntil {
-		in.refuse(call, slowHolder.Reply())
+		in.Refuse(call, slowHolder.Reply())
 		return
 	}
 	name, cost := &call.who.account.turns, call.cost()
 	if in.queue.Passes(name, cost) {
-		in.pass(call)
+		in.Pass(call)
 		return
 	}
 	if call.asksForLease() {
-		in.refuse(call, flow.CellFull) // these are shed first, since their clients can do without
+		in.Refuse(call, flow.CellFull) // these are shed first, since their clients can do without
 		return
 	}
 	if reply := in.queue.Sheds(name, cost); reply != nil {
-		in.refuse(call, reply)
+		in.Refuse(call, reply)
 		return
 	}
 	call.request.Call = slices.Clone(call.request.Call) // or it would keep its whole frame in memory
 	in.queue.Hold(name, cost, call)
 }
 
-// outlet implements flow.Outlet.
-type outlet struct{ *Intake }
-
-func (o outlet) Pass(call queuedCall)                 { o.pass(call) }
-func (o outlet) Refuse(call queuedCall, reply []byte) { o.refuse(call, reply) }
-
-func (in *Intake) pass(call queuedCall) {
+// Pass implements flow.Outlet.
+func (in *Intake) Pass(call queuedCall) {
 	switch {
 	case call.ofFollowUp:
 		in.vote(call.who, call.request)
@@ -81,7 +76,8 @@ func (in *Intake) pass(call queuedCall) {
 	}
 }
 
-func (in *Intake) refuse(call queuedCall, reply []byte) {
+// Refuse implements flow.Outlet.
+func (in *Intake) Refuse(call queuedCall, reply []byte) {
 	if CodeOf(reply) == meta.NoMajority {
 		in.turnedAway++
 	} else {
