@@ -1,6 +1,7 @@
 package client
 
 import (
+	"io"
 	"math"
 	"syscall"
 
@@ -14,11 +15,21 @@ func writeAtOnce(fd uintptr, p []byte) int {
 }
 
 // Read does what its connection's would, without waking the runtime's monitor thread.
-func (s *socket) Read(p []byte) (int, error) {
+func (s *socket) Read(p []byte) (n int, err error) {
 	if s.raw == nil {
 		return s.Conn.Read(p)
 	}
-	return nonblock.ReadConn(s.raw, p)
+	closed := s.raw.Read(func(fd uintptr) bool {
+		n, err = nonblock.Read(int(fd), p)
+		return err != syscall.EAGAIN
+	})
+	switch {
+	case closed != nil:
+		return 0, closed
+	case n == 0 && err == nil && len(p) > 0:
+		return 0, io.EOF
+	}
+	return n, err
 }
 
 func mostOpenFiles() uint64 {

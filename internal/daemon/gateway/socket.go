@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"errors"
+	"io"
 	"net"
 	"os"
 	"sync"
@@ -80,15 +81,23 @@ func (s *socket) Read(p []byte) (n int, err error) {
 	} else if s.readable <= 0 {
 		return 0, os.ErrDeadlineExceeded
 	}
-	n, err = nonblock.ReadAtOnce(s.raw, p)
+	err = s.control(func(fd int) (err error) {
+		n, err = nonblock.Read(fd, p)
+		return err
+	})
 	s.taken += n
 	if s.readable -= n; n < len(p) {
 		s.readable = 0 // asking again would only cost a system call
 	}
-	if err == unix.EAGAIN || err == unix.EINTR {
+	switch {
+	case err == unix.EAGAIN, err == unix.EINTR:
 		return 0, os.ErrDeadlineExceeded
+	case err != nil:
+		return 0, err
+	case n == 0:
+		return 0, io.EOF
 	}
-	return n, err
+	return n, nil
 }
 
 func (s *socket) Write(p []byte) (int, error) {
@@ -113,7 +122,12 @@ func (s *socket) Write(p []byte) (int, error) {
 // writeThrough stops the reading for as long as the client does not read. gRPC
 // would go on taking calls, and queue their headers and refusals, which no account sees.
 func (s *socket) writeThrough(p []byte) (int, error) {
-	written, _ := nonblock.WriteAtOnce(s.raw, p) // the write below will meet the error again
+	var written int
+	_ = s.control(func(fd int) error { // the write below will meet the error again
+		n, err := nonblock.Write(fd, p)
+		written = n
+		return err
+	})
 	if written == len(p) {
 		return written, nil
 	}
@@ -135,7 +149,11 @@ func (s *socket) flushAtOnce() bool {
 	if s.held == nil {
 		return true
 	}
-	n, _ := nonblock.WriteAtOnce(s.raw, *s.held) // flush will meet the error again
+	var n int
+	_ = s.control(func(fd int) (err error) { // flush will meet the error again
+		n, err = nonblock.Write(fd, *s.held)
+		return err
+	})
 	if rest := (*s.held)[n:]; len(rest) > 0 {
 		*s.held = (*s.held)[:copy(*s.held, rest)]
 		return false

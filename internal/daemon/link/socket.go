@@ -3,6 +3,7 @@ package link
 import (
 	"bufio"
 	"errors"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -92,8 +93,17 @@ func (s *socket) readKernel(p []byte) (n int, err error) {
 		return s.Conn.Read(p)
 	}
 	s.beforeRead(s.more)
-	n, err = nonblock.ReadConn(s.raw, p)
+	closed := s.raw.Read(func(fd uintptr) bool {
+		n, err = nonblock.Read(int(fd), p)
+		return err != syscall.EAGAIN
+	})
 	s.more = n == len(p)
+	switch {
+	case closed != nil:
+		return 0, closed
+	case n == 0 && err == nil:
+		return 0, io.EOF
+	}
 	return n, err
 }
 
@@ -112,11 +122,11 @@ func (s *socket) Write(p []byte) (int, error) {
 }
 
 // offer gives the kernel as much as it takes, and fails with EAGAIN if that is not all.
-func (s *socket) offer(write func([]byte) (int, error)) error {
+func (s *socket) offer(fd uintptr) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for s.taken < len(s.unsent) {
-		n, err := write(s.unsent[s.taken:])
+		n, err := nonblock.Write(int(fd), s.unsent[s.taken:])
 		if err != nil {
 			return err
 		}
@@ -128,14 +138,15 @@ func (s *socket) offer(write func([]byte) (int, error)) error {
 }
 
 // flushAtOnce reports whether the kernel took everything without a wait. After an error, flush meets one too.
-func (s *socket) flushAtOnce() bool {
-	return s.offer(func(p []byte) (int, error) { return nonblock.WriteAtOnce(s.raw, p) }) == nil
+func (s *socket) flushAtOnce() (all bool) {
+	_ = s.raw.Control(func(fd uintptr) { all = s.offer(fd) == nil })
+	return all
 }
 
 // flush waits until the kernel has taken everything.
 func (s *socket) flush() (err error) {
 	closed := s.raw.Write(func(fd uintptr) bool {
-		err = s.offer(func(p []byte) (int, error) { return nonblock.Write(int(fd), p) })
+		err = s.offer(fd)
 		return err != syscall.EAGAIN
 	})
 	if closed != nil {
