@@ -9,6 +9,6 @@ And a name's heavy requests waited in one line, so another client's were refused
 
 **Cost.** In a full cell a name's heavy requests get half of its turns, where they got all.
 
-**Test.** `flow.TestAFloodOfFollowUpsLeavesItsNamesOtherCallsTheirTurns` and `gateway.TestACallersConnectionsTakeTurnsAtHeavyRequests`. Both fail without the fix.
+**Test.** `flow.TestAFloodOfFollowUpsLeavesItsNamesOtherCallsTheirTurns` and `intake.TestACallersConnectionsTakeTurnsAtHeavyRequests`. Both fail without the fix.
 
 **Attacked.** A second reader found nothing. The case itself was not tried on real processes.
