@@ -13,6 +13,7 @@ import (
 	"ledgerline/internal/variant/pagelog/shelf"
 	"ledgerline/internal/variant/pagelog/store"
 	"ledgerline/internal/variant/pagelog/text"
+	"ledgerline/meta"
 )
 
 // standby is the records on disk, and what a machine needs of them in memory. Both are always at the same checkpoint.
@@ -24,7 +25,8 @@ type standby struct {
 // Open implements variant.Open.
 func Open(options variant.Options) (variant.Store, error) {
 	disk, err := store.Open(store.Options{
-		Disk:        store.Folder(options.Dir),
+		Disk:        store.Folder(options.Dir, options.Writer),
+		Phase:       options.Phase,
 		Reader:      options.Reader,
 		MemoryBytes: options.MemoryBytes,
 		Filtered:    rules.FilteredTables,
@@ -42,9 +44,14 @@ func Open(options variant.Options) (variant.Store, error) {
 	return &standby{disk, resident}, nil
 }
 
-func (s *standby) Marks() (oldest, newest uint64) {
-	mark := s.disk.Mark()
-	return mark, mark
+func (s *standby) Marks() (oldest, newest uint64) { return s.disk.Marks() }
+
+// Switched implements variant.Converter.
+func (s *standby) Switched(rules meta.Rules) error {
+	if rules >= meta.Rules8 {
+		s.disk.Switch()
+	}
+	return nil
 }
 
 func (s *standby) Apply(checkpoint uint64, changes record.Batch) error {

@@ -10,6 +10,7 @@ import (
 
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/variant"
+	"ledgerline/internal/daemon/background"
 	"ledgerline/internal/daemon/pagecache"
 	"ledgerline/meta"
 )
@@ -27,7 +28,7 @@ func BenchmarkStandby(b *testing.B) {
 	dir := b.TempDir()
 	reader := pagecache.New(dir)
 	// Memory is to the files as 4 GB are to 200 million.
-	s, err := Open(variant.Options{Dir: dir, MemoryBytes: 20 * int64(*filesFlag), Reader: reader})
+	s, err := Open(variant.Options{Dir: dir, MemoryBytes: 20 * int64(*filesFlag), Reader: reader, Writer: background.Alone()})
 	check(err)
 	node := make([]byte, 57)
 	entry := func(file int) []byte {
@@ -84,7 +85,7 @@ func BenchmarkStandby(b *testing.B) {
 // BenchmarkFullestStart starts a machine on a standby whose sessions, handles, leases and retry records are all at their limits.
 func BenchmarkFullestStart(b *testing.B) {
 	dir := b.TempDir()
-	s, err := Open(variant.Options{Dir: dir, MemoryBytes: 4 << 30, Reader: pagecache.New(dir)})
+	s, err := Open(variant.Options{Dir: dir, MemoryBytes: 4 << 30, Reader: pagecache.New(dir), Writer: background.Alone()})
 	if err != nil {
 		b.Fatal(err)
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"ledgerline/internal/core/variant"
+	"ledgerline/internal/daemon/background"
 	"ledgerline/internal/daemon/pagecache"
 	"ledgerline/internal/variant/pagelog/store"
 	"ledgerline/meta"
@@ -46,7 +47,7 @@ func linkName(i int) string { return fmt.Sprintf("%05d", i) }
 func newGraveyard(t *testing.T) *graveyard {
 	g := &graveyard{T: t, stalled: make(chan struct{})}
 	dir := t.TempDir()
-	disk, err := store.Open(store.Options{Disk: stalledDisk{store.Folder(dir), g.stalled}, Reader: pagecache.New(dir), MemoryBytes: 64 << 20})
+	disk, err := store.Open(store.Options{Disk: stalledDisk{store.Folder(dir, background.Alone()), g.stalled}, Reader: pagecache.New(dir), MemoryBytes: 64 << 20})
 	g.must(err)
 	resident, err := LoadResident(disk, 64<<20)
 	g.must(err)

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"ledgerline/internal/core/variant"
+	"ledgerline/internal/daemon/background"
 	"ledgerline/internal/daemon/pagecache"
 	"ledgerline/internal/variant/pagelog/store"
 	"ledgerline/meta"
@@ -32,7 +33,7 @@ func TestAPlanReadsTheDiskOnce(t *testing.T) {
 	dir := t.TempDir()
 	reader := &countingReader{Reader: pagecache.New(dir)}
 	disk, err := store.Open(store.Options{
-		Disk: store.Folder(dir), Reader: reader, MemoryBytes: 64 << 20, Filtered: FilteredTables, Favoured: FavouredTables, Pinned: PinnedTables,
+		Disk: store.Folder(dir, background.Alone()), Reader: reader, MemoryBytes: 64 << 20, Filtered: FilteredTables, Favoured: FavouredTables, Pinned: PinnedTables,
 	})
 	must(err)
 	defer disk.Close()
@@ -114,7 +115,7 @@ func TestPlansReadWhatLocksNeed(t *testing.T) {
 	} {
 		dir := t.TempDir()
 		disk, err := store.Open(store.Options{
-			Disk: store.Folder(dir), Reader: pagecache.New(dir), MemoryBytes: 64 << 20, Filtered: FilteredTables, Favoured: FavouredTables, Pinned: PinnedTables,
+			Disk: store.Folder(dir, background.Alone()), Reader: pagecache.New(dir), MemoryBytes: 64 << 20, Filtered: FilteredTables, Favoured: FavouredTables, Pinned: PinnedTables,
 		})
 		must(err)
 		resident, err := LoadResident(disk, 64<<20)

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"ledgerline/internal/core/record"
+	"ledgerline/internal/daemon/background"
 	"ledgerline/internal/daemon/pagecache"
 	"ledgerline/internal/variant/pagelog/store"
 )
@@ -21,7 +22,7 @@ func TestScansLeapOverGaps(t *testing.T) {
 		}
 	}
 	dir := t.TempDir()
-	disk, err := store.Open(store.Options{Disk: store.Folder(dir), Reader: pagecache.New(dir), MemoryBytes: 64 << 20})
+	disk, err := store.Open(store.Options{Disk: store.Folder(dir, background.Alone()), Reader: pagecache.New(dir), MemoryBytes: 64 << 20})
 	must(err)
 	defer disk.Close()
 	resident, err := LoadResident(disk, 64<<20)

@@ -11,12 +11,14 @@ import (
 )
 
 // delta is the changes that one page lacks, and never changes itself. Unless it is empty, it is some changes in any order and then their
-// index: the offset of each in the order of their keys, a byte of each key's hash, their size, how many are deletions, and how many
+// index, in the order of their keys: the stamp of each, the offset of each, a byte of each key's hash, their size, how many are deletions, and how many
 // there are. Numbers have four bytes. A later delta may extend it, so replaced changes and earlier indexes can lie among the changes.
 type delta string
 
 const (
 	wordBytes = 4
+	// indexBytes are a change's stamp, offset and tag.
+	indexBytes = 1 + wordBytes + 1
 	// These are counted back from a delta's end.
 	countAt     = wordBytes
 	deletionsAt = 2 * wordBytes
@@ -47,6 +49,15 @@ func (d delta) index() (offsets []byte, tags string) {
 	count := d.count()
 	index := string(d[len(d)-sizeAt-count*(wordBytes+1) : len(d)-sizeAt])
 	return text.Bytes(index[:count*wordBytes]), index[count*wordBytes:]
+}
+
+// stamps says of each change which pass will save it.
+func (d delta) stamps() string {
+	count := d.count()
+	if count == 0 {
+		return ""
+	}
+	return string(d[len(d)-sizeAt-count*indexBytes:][:count])
 }
 
 func offsetIn(offsets []byte, i int) int {
@@ -158,12 +169,25 @@ func (d delta) appendSince(later record.Batch, earlier delta) record.Batch {
 	return later
 }
 
+// appendStamped appends, in order, the changes that have a stamp.
+func (d delta) appendStamped(changes record.Batch, wanted stamp) record.Batch {
+	stamps := d.stamps()
+	for i := range len(stamps) {
+		if stamp(stamps[i]) == wanted {
+			changes = append(changes, firstChange(d.from(i))...)
+		}
+	}
+	return changes
+}
+
 // deltaBuilder is room in which deltas are made.
 type deltaBuilder struct {
-	mixer                  *keyed.Mixer
-	changes, offsets, tags []byte
-	// addedBytes is for its user to count how much the deltas have grown.
-	addedBytes int64
+	mixer *keyed.Mixer
+	// stamp is given to every change that is added.
+	stamp                          stamp
+	changes, stamps, offsets, tags []byte
+	// addedBytes counts how much the deltas have grown, and heldBytes how much their memory has. Its user resets them.
+	addedBytes, heldBytes int64
 }
 
 // merge adds to the delta in a cell a sorted batch. It copies the old changes only if there is no room after them.
@@ -174,18 +198,22 @@ func (b *deltaBuilder) merge(cell *text.Atomic, changes record.Batch) {
 	binary.LittleEndian.PutUint32(numbers[:], uint32(size))
 	binary.LittleEndian.PutUint32(numbers[sizeAt-deletionsAt:], uint32(deletions))
 	binary.LittleEndian.PutUint32(numbers[sizeAt-countAt:], uint32(len(b.tags)))
-	extended := cell.Extend(changes, b.offsets, b.tags, numbers[:])
+	b.addedBytes += int64(size - old.size())
+	extended := cell.Extend(changes, b.stamps, b.offsets, b.tags, numbers[:])
 	if extended {
 		return
 	}
 	b.gather(old, changes)
-	mergeBytes := len(changes) + len(b.offsets) + len(b.tags) + sizeAt + text.TrailerBytes
+	mergeBytes := len(changes) + len(b.tags)*indexBytes + sizeAt + text.TrailerBytes
 	roomBytes := min(roomMerges, size/roomFraction/mergeBytes) * mergeBytes
-	cell.Store(roomBytes, b.changes, b.offsets, b.tags, numbers[:])
+	b.heldBytes -= int64(cell.Footprint())
+	cell.Store(roomBytes, b.changes, b.stamps, b.offsets, b.tags, numbers[:])
+	b.heldBytes += int64(cell.Footprint())
 }
 
-// index makes the offsets and tags for a delta that a batch extends.
+// index makes the stamps, offsets and tags for a delta that a batch extends.
 func (b *deltaBuilder) index(old delta, changes record.Batch) (size, deletions int) {
+	b.stamps = b.stamps[:0]
 	b.offsets = b.offsets[:0]
 	b.tags = b.tags[:0]
 	size, deletions = max(old.size(), sizeAt), old.deletions()
@@ -199,7 +227,7 @@ func (b *deltaBuilder) index(old delta, changes record.Batch) (size, deletions i
 			kept++
 			from := old.from(at)
 			replaced, rest, _ := from.Next()
-			size -= len(from) - len(rest) + wordBytes + 1
+			size -= len(from) - len(rest) + indexBytes
 			if replaced.Deleted {
 				deletions--
 			}
@@ -207,10 +235,11 @@ func (b *deltaBuilder) index(old delta, changes record.Batch) (size, deletions i
 		if change.Deleted {
 			deletions++
 		}
+		b.stamps = append(b.stamps, byte(b.stamp))
 		b.tags = append(b.tags, tagOf(b.mixer, text.Of(change.Key)))
 		b.offsets = binary.LittleEndian.AppendUint32(b.offsets, uint32(offset))
 		offset += len(changes) - len(after)
-		size += len(changes) - len(after) + wordBytes + 1
+		size += len(changes) - len(after) + indexBytes
 		changes = after
 	}
 	b.keep(old, kept, old.count())
@@ -220,6 +249,7 @@ func (b *deltaBuilder) index(old delta, changes record.Batch) (size, deletions i
 func (b *deltaBuilder) keep(old delta, from, to int) {
 	if from < to {
 		offsets, tags := old.index()
+		b.stamps = append(b.stamps, old.stamps()[from:to]...)
 		b.offsets = append(b.offsets, offsets[from*wordBytes:to*wordBytes]...)
 		b.tags = append(b.tags, tags[from:to]...)
 	}

@@ -42,7 +42,7 @@ func TestMergingLeavesEarlierDeltasAlone(t *testing.T) {
 				deletions++
 			}
 		}
-		size := len(wanted[i]) + d.count()*(wordBytes+1) + sizeAt
+		size := len(wanted[i]) + d.count()*indexBytes + sizeAt
 		if string(d.appendSince(nil, "")) != string(wanted[i]) || d.deletions() != deletions || d.size() != size {
 			t.Fatalf("delta %d has other changes than were merged, or counts them wrongly", i)
 		}

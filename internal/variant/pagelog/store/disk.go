@@ -26,13 +26,13 @@ type Disk interface {
 	Sync() error
 	// Check fails with ErrCorrupt if somebody else has deleted, shortened or replaced a file since it was listed or written.
 	Check(name string) error
+	// Press is that of variant.Writer.
+	Press(share float64)
 }
 
-// Appender is a file that is being written. Sync may be called during a Write.
+// Appender is a file that is being written. Its calls may wait long for their turn at the device.
 type Appender interface {
 	io.WriteCloser
-	// Wait returns once the disk has taken all but the last piece or so. It makes nothing durable.
-	Wait() error
 	Sync() error
 }
 

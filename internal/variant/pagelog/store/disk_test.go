@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"ledgerline/internal/core/variant"
 )
@@ -18,6 +19,8 @@ type memoryDisk struct {
 	names, durable map[string]*memoryFile
 	// changing, unless nil, is called with the lock held before each change.
 	changing func()
+	// pressed has what Press was last given.
+	pressed atomic.Value
 }
 
 type memoryFile struct {
@@ -108,13 +111,13 @@ func (d *memoryDisk) Remove(name string) error { return d.change(func() { delete
 
 func (d *memoryDisk) Sync() error { return d.change(func() { d.durable = maps.Clone(d.names) }) }
 
+func (d *memoryDisk) Press(share float64) { d.pressed.Store(share) }
+
 func (f *memoryFile) Write(p []byte) (int, error) {
 	return len(p), f.disk.change(func() { f.data = append(f.data, p...) })
 }
 
 func (f *memoryFile) Sync() error { return f.disk.change(func() { f.syncedBytes = len(f.data) }) }
-
-func (f *memoryFile) Wait() error { return nil }
 
 func (f *memoryFile) Close() error { return nil }
 

@@ -7,11 +7,14 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+
+	"ledgerline/internal/core/variant"
 )
 
 // folder is a Disk in the file system.
 type folder struct {
-	dir string
+	dir    string
+	writer variant.Writer
 	// imprints has an *imprint for the name of each file.
 	imprints sync.Map
 	// renameMu is held while a name and its imprint may be those of different files.
@@ -19,7 +22,9 @@ type folder struct {
 }
 
 // Folder returns a Disk in the file system.
-func Folder(dir string) Disk { return &folder{dir: dir} }
+func Folder(dir string, writer variant.Writer) Disk { return &folder{dir: dir, writer: writer} }
+
+func (f *folder) Press(share float64) { f.writer.Press(share) }
 
 func (f *folder) path(name string) string { return filepath.Join(f.dir, name) }
 
@@ -58,7 +63,7 @@ func (f *folder) openSteady(name string, flags int) (Appender, error) {
 	}
 	made := newImprint(info, 0)
 	f.imprints.Store(name, made)
-	return &steadyFile{File: file, imprint: made}, nil
+	return &steadyFile{file: file, writer: f.writer, imprint: made}, nil
 }
 
 func (f *folder) Rename(from, to string) error {
@@ -75,7 +80,7 @@ func (f *folder) Rename(from, to string) error {
 
 func (f *folder) Remove(name string) error {
 	f.imprints.Delete(name)
-	return removeSlowly(f.path(name))
+	return removeSlowly(f.path(name), f.writer)
 }
 
 func (f *folder) Sync() error {
@@ -83,7 +88,7 @@ func (f *folder) Sync() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return errors.Join(f.writer.InTurn(dir.Sync), dir.Close())
 }
 
 // Check takes the lock only to confirm a doubt, since a rename may wait long for the disk.

@@ -2,7 +2,6 @@ package store
 
 import (
 	"encoding/binary"
-	"errors"
 	"io"
 	"math/bits"
 	"slices"
@@ -11,28 +10,36 @@ import (
 	"ledgerline/internal/variant/pagelog/text"
 )
 
-// journal is a file of the changes that may not be in pages yet. A frame is its length in four bytes with their checksum, and then
+// journal is a file of changes that may not be in pages yet. A frame is its length in four bytes with their checksum, and then
 // some changes with theirs. A change is the length of its key, that of its value plus one or 0 for a deletion, and then
 // both as differences from the change before it in the frame. What follows the listed frames may be left from an older journal.
+//
+// In a lazy store a frame begins with a zero, which is no key's length, and the place that the log of pages had reached.
+// Every page from there on has the frame's changes, or later ones that may be in no journal.
 type journal struct {
 	number fileNumber
 	file   Appender
-	bytes  int64
-	frame  []byte
+	// It has so many bytes, of which syncedBytes are durable.
+	bytes, syncedBytes int64
+	frame              []byte
 }
 
 const (
 	frameHeaderBytes = 4 + checksumBytes
 	// A frame ends once it has frameBytes, which bounds the memory that writing and replaying take.
-	frameBytes = pieceBytes
+	frameBytes = 512 << 10
 	// So much of a key and of a value is compared with the one before. The names and digests that follow seldom agree.
 	comparedKeyBytes   = 16
 	comparedValueBytes = 24
 )
 
-func (j *journal) append(batch record.Batch) error {
+// append is given the zero position for frames that name no place.
+func (j *journal) append(batch record.Batch, logEnd position) error {
 	for len(batch) > 0 {
 		j.frame = append(j.frame[:0], make([]byte, frameHeaderBytes)...)
+		if logEnd != (position{}) {
+			j.frame = text.AppendInt(text.AppendUint(append(j.frame, 0), uint64(logEnd.file)), logEnd.offset)
+		}
 		var last record.Change
 		for len(batch) > 0 && len(j.frame) < frameBytes {
 			change, rest, _ := batch.Next()
@@ -94,8 +101,16 @@ func takeDifference(fields *text.Fields, length uint64, last []byte, most int) [
 	return append(last[:compared], fields.Take(length-compared)...)
 }
 
-func changesIn(frame text.Fields) record.Batch {
-	changes := make(record.Batch, 0, 3*len(frame)/2)
+// takeLogEnd returns the place that a frame names, or the zero position.
+func takeLogEnd(frame *text.Fields) position {
+	if (*frame)[0] != 0 {
+		return position{}
+	}
+	frame.Byte()
+	return position{fileNumber(frame.Uint()), frame.Int()}
+}
+
+func appendChangesIn(changes record.Batch, frame text.Fields) record.Batch {
 	var change record.Change
 	for frame != "" {
 		keyBytes := frame.Uint()
@@ -108,44 +123,37 @@ func changesIn(frame text.Fields) record.Batch {
 	return changes
 }
 
-func (j *journal) close() error { return errors.Join(j.file.Sync(), j.file.Close()) }
-
-// readGroups sends the frames in the listed part of a journal, in groups of about one size.
-func readGroups(disk Disk, listed extent, groupBytes int64, groups chan<- group) error {
-	name := listed.file.name(journalSuffix)
-	file, err := disk.Open(name)
-	if err != nil {
-		return expected(name, err)
+func (j *journal) sync() error {
+	if j.syncedBytes == j.bytes {
+		return nil
 	}
-	defer file.Close()
-	for offset := listed.start; offset < listed.end; {
-		var frames []text.Fields
-		for enough := min(offset+groupBytes+1, listed.end); offset < enough; {
-			length, err := readSealed(file, name, 4)
-			if err != nil {
-				return err
-			}
-			part, err := readSealed(file, name, int(binary.LittleEndian.Uint32(length)))
-			if err != nil {
-				return err
-			}
-			offset += frameHeaderBytes + int64(len(part)) + checksumBytes
-			frames = append(frames, text.Fields(text.Of(part)))
-		}
-		groups <- newGroup(frames, position{listed.file, offset})
-	}
-	return nil
+	j.syncedBytes = j.bytes
+	return j.file.Sync()
 }
 
-func readSealed(file io.Reader, name string, length int) ([]byte, error) {
-	sealed := make([]byte, length+checksumBytes)
-	_, err := io.ReadFull(file, sealed)
+func (j *journal) extent() extent { return extent{file: j.number, end: j.bytes} }
+
+// frameReader reads the listed part of a journal.
+type frameReader struct {
+	file io.Reader
+	name string
+	at   position
+}
+
+// next returns a frame with its checksum, which is left for the caller to check.
+func (r *frameReader) next(room []byte) ([]byte, error) {
+	var header [frameHeaderBytes]byte
+	_, err := io.ReadFull(r.file, header[:])
 	if err != nil {
-		return nil, expected(name, err)
+		return nil, expected(r.name, err)
 	}
-	contents, ok := verified(sealed)
+	length, ok := verified(header[:])
 	if !ok {
-		return nil, corrupt(name, "has a wrong checksum")
+		return nil, corrupt(r.name, "has a wrong checksum")
 	}
-	return contents, nil
+	bytes := int(binary.LittleEndian.Uint32(length)) + checksumBytes
+	sealed := slices.Grow(room[:0], bytes)[:bytes]
+	_, err = io.ReadFull(r.file, sealed)
+	r.at.offset += int64(frameHeaderBytes + bytes)
+	return sealed, expected(r.name, err)
 }

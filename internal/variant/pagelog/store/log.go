@@ -170,7 +170,7 @@ func (g *pageLog) publish(t *table, olds []oldPage) error {
 		return err
 	}
 	g.arrange()
-	err = g.write(g.unwritten)
+	_, err = g.file.Write(g.unwritten)
 	if err != nil {
 		return err
 	}
@@ -209,9 +209,10 @@ func (g *pageLog) install(t *table, listings []listing, olds []oldPage) {
 		for len(later) > 0 {
 			at := root.find(firstKey(later))
 			upper, _ := at.read()
-			s.holdInPage(&s.builder, at, takeBelow(&later, upper))
+			s.builder.merge(at.cell(), takeBelow(&later, upper))
 		}
 	}
+	s.account(&s.builder)
 	t.index.Store(root)
 	for _, l := range listings {
 		if l.cached != nil {
@@ -222,19 +223,12 @@ func (g *pageLog) install(t *table, listings []listing, olds []oldPage) {
 	signal(s.drained)
 }
 
-// write keeps the log from getting more than a piece ahead of the disk.
-func (g *pageLog) write(data []byte) error {
-	for piece := range slices.Chunk(data, pieceBytes) {
-		err := g.file.Wait()
-		if err != nil {
-			return err
-		}
-		_, err = g.file.Write(piece)
-		if err != nil {
-			return err
-		}
+// end is after every page that has been written, and not after any other.
+func (g *pageLog) end() position {
+	if g.file == nil {
+		return g.store.nextPosition()
 	}
-	return nil
+	return position{g.number, g.offset}
 }
 
 func (g *pageLog) openSegment() error {
@@ -261,7 +255,7 @@ func (g *pageLog) isFull() bool { return g.offset >= g.segmentBytes() }
 func (g *pageLog) seal() error {
 	if g.file != nil {
 		g.contents = appendChecksum(g.contents, 0)
-		err := g.write(g.contents)
+		_, err := g.file.Write(g.contents)
 		err = errors.Join(err, g.file.Sync(), g.file.Close())
 		g.file = nil
 		if err != nil {
@@ -280,11 +274,9 @@ func (g *pageLog) seal() error {
 			unused = append(unused, number)
 		}
 	}
-	g.store.mu.Lock()
 	g.store.standing.segments = kept
-	g.noteJournal()
-	g.store.mu.Unlock()
 	err := g.store.commit()
+	g.noteJournal()
 	for _, number := range unused {
 		if err == nil {
 			delete(g.uses, number)
@@ -295,11 +287,10 @@ func (g *pageLog) seal() error {
 	return err
 }
 
-// noteJournal is called between two steps, under Store.mu too.
+// noteJournal is called between two steps.
 func (g *pageLog) noteJournal() {
-	open := g.store.journal
-	if g.file == nil && open != nil {
-		g.includes = position{open.number, open.bytes}
+	if g.file == nil {
+		g.includes = g.store.journals.end()
 	}
 }
 

@@ -13,38 +13,51 @@ import (
 const (
 	manifestName = "manifest"
 	draftName    = "manifest.draft"
-	// format begins the manifest, and is the version of every file that it lists. A later
+	// A format begins the manifest, and is the version of every file that it lists. A later
 	// format must keep the checksum at the manifest's end, which tells it from damage.
-	format = "ledgerline page log 4\n"
+	eagerFormat = "ledgerline page log 4\n"
+	lazyFormat  = "ledgerline page log 5\n"
 )
 
 // manifest says what is durable. Every byte that it lists was synced before it was, so
 // anything wrong with one is damage; and whatever it does not list is ignored.
 type manifest struct {
-	filterKey  keyed.Key
-	checkpoint uint64
-	segments   []extent // oldest first
-	journals   []extent // oldest first
+	filterKey keyed.Key
+	// lazy says that passes fill the journals. Otherwise those have every checkpoint whole, and the two marks are the same.
+	lazy bool
+	// The files lack nothing up to the checkpoint oldest, and hold nothing from after newest.
+	oldest, newest uint64
+	// lastFile is the highest number that a file has had. Frames name places in the log, so none may be used again.
+	lastFile fileNumber
+	segments []extent // oldest first
+	journals []extent // oldest first
 }
 
 // extent is the part of a file that counts: a segment's table of contents, or a journal from its start.
 type extent struct {
 	file       fileNumber
 	start, end int64
-	// includes says that a segment's pages have every change that was journalled before it. It only spares work.
-	// It comes last in the manifest, where the last release ignores it, and is zero if that wrote the manifest.
+	// includes says that a segment's pages have every change that was journalled before it. It is zero if that is not known.
+	// It serves the frames that name no place in the log.
 	includes position
 }
 
 func (e extent) address() address { return address{e.file, uint32(e.start), uint32(e.end - e.start)} }
 
 func (m *manifest) write(disk Disk) error {
+	format := eagerFormat
+	if m.lazy {
+		format = lazyFormat
+	}
 	encoded := append([]byte(format), m.filterKey[:]...)
-	encoded = text.AppendUint(encoded, m.checkpoint)
+	encoded = text.AppendUint(encoded, m.oldest)
 	encoded = appendExtents(encoded, m.segments)
 	encoded = appendExtents(encoded, m.journals)
 	for _, e := range m.segments {
-		encoded = text.AppendInt(text.AppendUint(encoded, uint64(e.includes.journal)), e.includes.offset)
+		encoded = text.AppendInt(text.AppendUint(encoded, uint64(e.includes.file)), e.includes.offset)
+	}
+	if m.lazy {
+		encoded = text.AppendUint(text.AppendUint(encoded, m.newest), uint64(m.lastFile))
 	}
 	draft, err := disk.Create(draftName)
 	if err != nil {
@@ -74,16 +87,22 @@ func readManifest(disk Disk) (m manifest, err error) {
 		return m, corrupt(manifestName, "has a wrong checksum")
 	}
 	fields := text.Fields(encoded)
-	found := fields.Take(uint64(len(format)))
-	if found != format {
+	found := fields.Take(uint64(len(lazyFormat)))
+	m.lazy = found == lazyFormat
+	if !m.lazy && found != eagerFormat {
 		return m, fmt.Errorf("%w: %q", variant.ErrForeignFormat, found)
 	}
 	copy(m.filterKey[:], fields.Take(uint64(len(m.filterKey))))
-	m.checkpoint = fields.Uint()
+	m.oldest = fields.Uint()
+	m.newest = m.oldest
 	m.segments = readExtents(&fields)
 	m.journals = readExtents(&fields)
 	for i := range m.segments {
 		m.segments[i].includes = position{fileNumber(fields.Uint()), fields.Int()}
+	}
+	if m.lazy {
+		m.newest = fields.Uint()
+		m.lastFile = fileNumber(fields.Uint())
 	}
 	return m, nil
 }

@@ -9,13 +9,8 @@ const checkEvery = 4
 // been made, and leaves them for good before the store removes or renames it.
 func (s *Store) neededFiles() []string {
 	names := append(s.segments.names(), manifestName)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, e := range s.standing.journals {
-		names = append(names, e.file.name(journalSuffix))
-	}
-	if s.journal != nil {
-		names = append(names, s.journal.number.name(journalSuffix))
+	for _, number := range *s.journals.needed.Load() {
+		names = append(names, number.name(journalSuffix))
 	}
 	return names
 }

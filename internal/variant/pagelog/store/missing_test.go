@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"ledgerline/internal/core/variant"
+	"ledgerline/internal/daemon/background"
 )
 
 // checkingDisk has a test's function in the place of Check.
@@ -46,11 +47,13 @@ func TestItsOwnRemovalsAreNoLoss(t *testing.T) {
 
 func TestADeletedFolderIsDamage(t *testing.T) {
 	dir := t.TempDir()
-	s, err := Open(Options{Disk: Folder(dir), Reader: memoryReader{newMemoryDisk()}, MemoryBytes: 4 << 20})
+	s, err := Open(Options{Disk: Folder(dir, background.Alone()), Reader: memoryReader{newMemoryDisk()}, MemoryBytes: 4 << 20})
 	must(t, err)
 	defer s.Close()
 	must(t, os.RemoveAll(dir))
-	err = s.Apply(1, drawCheckpoint(1))
+	for number := uint64(1); number <= checkEvery && err == nil; number++ {
+		err = s.Apply(number, drawCheckpoint(number))
+	}
 	if !errors.Is(err, variant.ErrCorrupt) {
 		t.Fatalf("got %v", err)
 	}
@@ -67,12 +70,12 @@ func TestADeletedFileIsNoticed(t *testing.T) {
 		names, err := disk.List()
 		must(t, err)
 		victim := names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, suffix) })]
-		s.commitMu.Lock() // so that no commit brings the manifest back
+		s.logMu.Lock() // so that no commit brings the manifest back
 		err = disk.Remove(victim)
 		for number := uint64(2); number < 2+checkEvery && err == nil; number++ {
 			err = s.Apply(number, nil)
 		}
-		s.commitMu.Unlock()
+		s.logMu.Unlock()
 		if !errors.Is(err, variant.ErrCorrupt) {
 			t.Errorf("without %s: %v", victim, err)
 		}
@@ -81,7 +84,7 @@ func TestADeletedFileIsNoticed(t *testing.T) {
 }
 
 func TestItsOwnWritesAndRenamesAreNoLoss(t *testing.T) {
-	disk := Folder(t.TempDir())
+	disk := Folder(t.TempDir(), background.Alone())
 	replace := func() error {
 		file, err := disk.Create(draftName)
 		if err != nil {
@@ -110,7 +113,7 @@ func TestItsOwnWritesAndRenamesAreNoLoss(t *testing.T) {
 
 func TestALossThatLeavesTheSizeIsNoticed(t *testing.T) {
 	dir := t.TempDir()
-	disk := Folder(dir)
+	disk := Folder(dir, background.Alone())
 	name := fileNumber(1).name(journalSuffix)
 	file, err := disk.Create(name)
 	must(t, err)

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"ledgerline/internal/core/variant"
 	"ledgerline/internal/variant/pagelog/keyed"
@@ -16,6 +17,8 @@ type Options struct {
 	// Reader reads the same files as Disk.
 	Reader      variant.Reader
 	MemoryBytes int64
+	// Phase is that of variant.Options.
+	Phase float64
 	// Filtered lists the tables in which absent keys are looked for.
 	Filtered string
 	// Favoured lists the tables that have a cache to themselves. Open fills it, in this order.
@@ -29,18 +32,11 @@ type Options struct {
 // The shares of Options.MemoryBytes.
 const (
 	deltaShare    = 4
-	lapShare      = 6
 	favouredShare = 12
 	commonShare   = 32
-	// slackShare is of disk. A lap replaces pages in proportion to the deltas that memory holds.
-	slackShare = 4
-)
-
-// Three of the shares grow no further than this, since Open may have to replay the journals of two laps within seconds.
-const (
-	mostLapBytes   = 170 << 20
-	mostDeltaBytes = 512 << 20
-	mostSlackBytes = 1 << 30
+	// These two are of disk. Open replays the journals, and a lap replaces pages in proportion to the deltas that memory holds.
+	journalShare = 3
+	slackShare   = 4
 )
 
 // preloadBytes is the most that Open reads into the favoured cache. A file has two records, so it comes to 1.3 bytes a file.
@@ -84,7 +80,6 @@ func Open(options Options) (*Store, error) {
 		_ = s.closeFiles() // the failure matters more
 		return nil, err
 	}
-	s.background.Go(s.commitWhenWanted)
 	s.background.Go(s.tendWhenWanted)
 	return s, nil
 }
@@ -111,23 +106,33 @@ func findManifest(disk Disk, names []string) (manifest, error) {
 
 func newStore(options Options, m manifest) *Store {
 	s := &Store{
-		disk:          options.Disk,
-		filterKey:     m.filterKey,
-		segments:      segments{reader: options.Reader, open: map[fileNumber]*segmentFile{}},
-		maxDeltaBytes: min(options.MemoryBytes/deltaShare, mostDeltaBytes),
-		maxLapBytes:   min(options.MemoryBytes/lapShare, mostLapBytes),
-		replayed:      len(m.journals) > 0,
-		standing:      m,
-		workWanted:    make(chan struct{}, 1),
-		commitWanted:  make(chan struct{}, 1),
-		closing:       make(chan struct{}),
-		drained:       make(chan struct{}, 1),
-		stopped:       make(chan struct{}),
+		disk:            options.Disk,
+		filterKey:       m.filterKey,
+		segments:        segments{reader: options.Reader, open: map[fileNumber]*segmentFile{}},
+		maxDeltaBytes:   options.MemoryBytes / deltaShare,
+		maxJournalBytes: options.MemoryBytes / journalShare,
+		replayed:        len(m.journals) > 0,
+		standing:        m,
+		applied:         m.oldest,
+		lazy:            m.lazy,
+		lap:             lap{phase: options.Phase},
+		workWanted:      make(chan struct{}, 1),
+		closing:         make(chan struct{}),
+		drained:         make(chan struct{}, 1),
+		stopped:         make(chan struct{}),
 	}
 	s.mixer = keyed.NewMixer()
 	s.builder.mixer = s.mixer
-	s.mark.Store(m.checkpoint)
-	s.log = &pageLog{store: s, uses: map[fileNumber]*segmentUse{}, slackBytes: min(options.MemoryBytes/slackShare, mostSlackBytes)}
+	s.builder.stamp = firstStamp(m.lazy)
+	s.pass = pass{table: len(s.tables), began: time.Now(), head: options.Phase}
+	s.marks.Store(&marks{m.oldest, m.newest})
+	s.lastFile.Store(uint32(m.lastFile))
+	s.journals.store = s
+	for _, e := range m.journals {
+		s.journals.closed = append(s.journals.closed, closedJournal{e, s.lap.oneLapOn()})
+	}
+	s.journals.publish()
+	s.log = &pageLog{store: s, uses: map[fileNumber]*segmentUse{}, slackBytes: options.MemoryBytes / slackShare}
 	s.log.rewriter = rewriter{log: s.log}
 	for i := range s.log.rewriter.builders {
 		s.log.rewriter.builders[i].filterKey = m.filterKey
@@ -160,9 +165,7 @@ func (s *Store) recover(names []string) error {
 		listed[e.file.name(segmentSuffix)] = true
 		s.lastFile.Store(max(s.lastFile.Load(), uint32(e.file)))
 	}
-	var journalBytes int64
 	for _, e := range s.standing.journals {
-		journalBytes += e.end
 		listed[e.file.name(journalSuffix)] = true
 		s.lastFile.Store(max(s.lastFile.Load(), uint32(e.file)))
 	}
@@ -180,9 +183,7 @@ func (s *Store) recover(names []string) error {
 	if err != nil {
 		return err
 	}
-	err = s.replay(s.standing.journals)
-	s.burdenBytes = max(s.deltaBytes.Load(), journalBytes/journalFraction)
-	return err
+	return s.replay(s.standing.journals)
 }
 
 func (s *Store) preload(tables string, budgetBytes int64) error {

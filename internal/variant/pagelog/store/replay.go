@@ -3,83 +3,150 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"slices"
 
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant/pagelog/text"
 )
 
-// maxGroupBytes of the journals are replayed at a time, or less if memory is short.
-const maxGroupBytes = 32 << 20
+// groupFrames are replayed at a time, for each goroutine.
+const groupFrames = 4
 
-// position is a place in the sequence of all journals.
+// position is a place in the sequence of all journals, or in that of all segments.
 type position struct {
-	journal fileNumber
-	offset  int64
+	file   fileNumber
+	offset int64
 }
 
 func (p position) isBefore(other position) bool {
-	return p.journal < other.journal || p.journal == other.journal && p.offset < other.offset
+	return p.file < other.file || p.file == other.file && p.offset < other.offset
 }
 
-// group is the changes of frames that follow each other. They are merged, so that each delta is built once for all of them.
-type group struct {
-	runs []record.Batch // sorted, each of one table, oldest first
-	end  position
+// replayedFrame is a frame on its way into the deltas. It is used again, for the sake of its memory.
+type replayedFrame struct {
+	sealed  []byte
+	end     position
+	changes record.Batch
+	// shares has for each goroutine the pieces of the pages that are its own.
+	shares [maxWorkers][]piece
+	err    error
 }
 
-func newGroup(frames []text.Fields, end position) group {
-	decoded := make([][]record.Batch, len(frames))
-	inParallel(len(frames), func(i int) { decoded[i] = sortedRuns(changesIn(frames[i])) })
-	return group{slices.Concat(decoded...), end}
+// piece is some sorted changes that one page lacks.
+type piece struct {
+	at      slot
+	changes record.Batch
 }
 
-// replay makes the deltas again from the listed journals. It reads the next group while it works on one.
-func (s *Store) replay(journals []extent) (err error) {
-	groups := make(chan group)
-	var readErr error
-	go func() {
-		defer close(groups)
-		for _, e := range journals {
-			if readErr == nil {
-				readErr = readGroups(s.disk, e, min(maxGroupBytes, s.maxDeltaBytes/8), groups)
+// replay makes the deltas again from the listed journals. It writes no page: one would pass for newer than the frames that it lacks.
+func (s *Store) replay(journals []extent) error {
+	group := make([]replayedFrame, groupFrames*workers())
+	builders := make([]deltaBuilder, workers())
+	for i := range builders {
+		builders[i].mixer = s.mixer
+	}
+	for _, e := range journals {
+		err := s.replayJournal(e, group, builders)
+		if err != nil {
+			return err
+		}
+	}
+	for i := range builders {
+		s.account(&builders[i])
+	}
+	s.findBloated()
+	return nil
+}
+
+func (s *Store) replayJournal(listed extent, group []replayedFrame, builders []deltaBuilder) error {
+	name := listed.file.name(journalSuffix)
+	file, err := s.disk.Open(name)
+	if err != nil {
+		return expected(name, err)
+	}
+	defer file.Close()
+	frames := frameReader{file: file, name: name, at: position{listed.file, 0}}
+	for frames.at.offset < listed.end {
+		count := 0
+		for ; count < len(group) && frames.at.offset < listed.end; count++ {
+			f := &group[count]
+			f.sealed, err = frames.next(f.sealed)
+			if err != nil {
+				return err
 			}
+			f.end = frames.at
 		}
-	}()
-	for g := range groups {
-		if err == nil {
-			err = s.replayGroup(g)
+		inParallel(count, func(i int) { group[i].err = s.shareOut(&group[i], len(builders)) })
+		for i := range count {
+			err = cmp.Or(err, group[i].err)
 		}
+		if err != nil {
+			return err
+		}
+		inParallel(len(builders), func(worker int) {
+			for i := range count {
+				builders[worker].mergeAll(group[i].shares[worker])
+			}
+		})
 	}
-	return cmp.Or(readErr, err)
+	return nil
 }
 
-// replayGroup leaves out the pages that were written with all of the group's changes in them. Any other may go back to an older
-// value for a while. That does no harm, since it is given every later group too, and the journals stay until a lap has passed.
-func (s *Store) replayGroup(g group) error {
-	type task struct {
-		runs    []record.Batch
-		bytes   int
-		bloated []string
+// shareOut decodes a frame, and cuts it into pieces for the pages that were written before it.
+func (s *Store) shareOut(f *replayedFrame, workers int) error {
+	contents, ok := verified(f.sealed)
+	if !ok {
+		return corrupt(f.end.file.name(journalSuffix), "has a wrong checksum")
 	}
-	tasks := make([]task, len(s.tables))
-	for _, run := range g.runs {
-		t := &tasks[firstKey(run)[0]]
-		t.runs = append(t.runs, run)
-		t.bytes += len(run)
+	fields := text.Fields(text.Of(contents))
+	logEnd := takeLogEnd(&fields)
+	f.changes = appendChangesIn(f.changes[:0], fields)
+	for i := range workers {
+		f.shares[i] = f.shares[i][:0]
 	}
-	slices.SortFunc(tasks, func(a, b task) int { return cmp.Compare(b.bytes, a.bytes) })
-	hasAll := func(a address) bool {
-		return a != address{} && !s.log.uses[a.segment].contents.includes.isBefore(g.end)
+	for _, run := range sortedRuns(f.changes) {
+		s.eachPage(run, func(at slot, _ string, l label, own record.Batch) {
+			if !s.hasFrame(l.address, logEnd, f.end) {
+				worker := s.mixer.Number(l.position()) % uint64(workers)
+				f.shares[worker] = append(f.shares[worker], piece{at, own})
+			}
+		})
 	}
-	inParallel(len(tasks), func(i int) {
-		tasks[i].bloated = s.hold(&deltaBuilder{mixer: s.mixer}, record.Merge(tasks[i].runs...), hasAll)
-	})
-	var bloated []string
-	for _, t := range tasks {
-		bloated = append(bloated, t.bloated...)
+	return nil
+}
+
+// hasFrame reports whether a page is known to be newer than a frame. If the frame names no place, the page may be so all
+// the same. It then goes back to older values for a while, which does no harm, since the later frames have every change that it has.
+func (s *Store) hasFrame(a address, logEnd, frameEnd position) bool {
+	switch {
+	case a == address{}:
+		return false
+	case logEnd != position{}:
+		return !position{a.segment, int64(a.offset)}.isBefore(logEnd)
 	}
-	return s.rewriteAt(bloated)
+	return !s.log.uses[a.segment].contents.includes.isBefore(frameEnd)
+}
+
+func (b *deltaBuilder) mergeAll(pieces []piece) {
+	const ahead = 4
+	for i, p := range pieces {
+		text.PrefetchAt(pieces[min(i+3*ahead, len(pieces)-1)].at.cell())
+		pieces[min(i+2*ahead, len(pieces)-1)].at.cell().Prefetch(deltaIndexBytes)
+		text.Prefetch(string(pieces[min(i+ahead, len(pieces)-1)].at.delta()))
+		b.merge(p.at.cell(), p.changes)
+	}
+}
+
+func (s *Store) findBloated() {
+	for i := range s.tables {
+		s.tables[i].index.Load().each("", func(at slot) bool {
+			upper, l := at.read()
+			changes := at.delta()
+			if changes != "" && isBloated(upper, l, changes) {
+				s.bloated = append(s.bloated, string(text.Bytes(changes.at(0).Key)))
+			}
+			return true
+		})
+	}
 }
 
 // sortedRuns cuts changes into sorted batches, each of one table.

@@ -1,57 +1,37 @@
 package store
 
 import (
-	"cmp"
 	"os"
-	"sync"
-	"sync/atomic"
-	"time"
+
+	"ledgerline/internal/core/variant"
 )
 
-// A disk may serve one request at a time, and the cell's logs are synced on it. So it is given writes and freed blocks in small pieces.
-const (
-	pieceBytes = 512 << 10
+// freeStepBytes are freed in one turn at the device.
+const freeStepBytes = 1 << 20
 
-	freeStepBytes = 2 << 20
-	freePause     = 50 * time.Millisecond
-	// There is no pause while more than maxUnfreedBytes wait.
-	maxUnfreedBytes = 1 << 30
-)
-
-// steadyFile sends each piece to the disk as it is written, so that a sync finds little left.
+// steadyFile is written from its start, through the Writer.
 type steadyFile struct {
-	*os.File
-	imprint                 *imprint
-	writtenBytes, sentBytes int64
+	file         *os.File
+	writer       variant.Writer
+	imprint      *imprint
+	writtenBytes int64
 }
 
 func (f *steadyFile) Write(data []byte) (int, error) {
-	count, err := f.File.Write(data)
-	err = cmp.Or(err, f.imprint.extend(f.File, data[:count]))
-	f.writtenBytes += int64(count)
-	from := f.sentBytes
-	f.sentBytes = f.writtenBytes / pieceBytes * pieceBytes
-	if err != nil || f.sentBytes == from {
-		return count, err
+	err := f.writer.WriteAt(f.file, data, f.writtenBytes)
+	if err != nil {
+		return 0, err
 	}
-	return count, startWriting(f.File, from, f.sentBytes)
+	f.writtenBytes += int64(len(data))
+	return len(data), f.imprint.extend(f.file, data)
 }
 
-func (f *steadyFile) Wait() error {
-	if f.sentBytes <= pieceBytes {
-		return nil
-	}
-	return awaitWriting(f.File, f.sentBytes-pieceBytes)
-}
+func (f *steadyFile) Sync() error { return f.writer.InTurn(f.file.Sync) }
 
-// unfreed is the files of this process that have lost their names and still have blocks. One is shrunk at a time.
-var unfreed struct {
-	turn  sync.Mutex
-	bytes atomic.Int64
-}
+func (f *steadyFile) Close() error { return f.file.Close() }
 
-// removeSlowly takes a file's name away at once, and its blocks in the background.
-func removeSlowly(path string) error {
+// removeSlowly takes a file's name away at once, and its blocks in the background, since a reader may be the one to call it.
+func removeSlowly(path string, writer variant.Writer) error {
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {
 		return os.Remove(path)
@@ -61,28 +41,19 @@ func removeSlowly(path string) error {
 		_ = file.Close() // nothing was written
 		return err
 	}
-	go shrink(file)
+	go shrink(file, writer)
 	return nil
 }
 
 // shrink closes the file in the end, which frees whatever a failure has left.
-func shrink(file *os.File) {
+func shrink(file *os.File, writer variant.Writer) {
 	defer file.Close()
 	info, err := file.Stat()
-	if err != nil || info.Size() <= freeStepBytes || hasName(info) {
+	if err != nil || hasName(info) {
 		return
 	}
-	unfreed.bytes.Add(info.Size())
-	defer unfreed.bytes.Add(-info.Size())
-	unfreed.turn.Lock()
-	defer unfreed.turn.Unlock()
-	for size := info.Size() - freeStepBytes; size > 0 && err == nil; size -= freeStepBytes {
-		err = file.Truncate(size)
-		if err == nil {
-			err = file.Sync()
-		}
-		if unfreed.bytes.Load()-info.Size() <= maxUnfreedBytes {
-			time.Sleep(freePause)
-		}
+	for size := info.Size(); size > 0 && err == nil; {
+		size = max(size-freeStepBytes, 0)
+		err = writer.InTurn(func() error { return file.Truncate(size) })
 	}
 }

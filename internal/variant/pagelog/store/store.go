@@ -1,10 +1,10 @@
 // Package store keeps ordered records in a log of pages, with its index apart, in memory.
 //
 // A page holds some dozens of neighbouring records. The index has a bound, an address and a small
-// filter for each, so a record costs one read and an absent one none. A checkpoint is appended to a
-// journal, and its changes wait in the index, in a delta beside each page that they touch. A sweep laps
-// the keys, and appends a new page for each that has a delta. A segment of the log in which few pages
-// are still current is cleaned, by appending those again.
+// filter for each, so a record costs one read and an absent one none. A checkpoint's changes wait in the
+// index, in a delta beside each page that they touch. A pass appends to a journal those that last some
+// seconds, until when the host's kept checkpoints are their only log. A lap goes round the keys, and appends a new page
+// for each that has a delta. A segment of the log in which few pages are still current is cleaned, by appending those again.
 package store
 
 import (
@@ -23,14 +23,10 @@ import (
 )
 
 const (
-	// commitDelay gathers several checkpoints into one sync.
-	commitDelay = 3 * time.Second
 	// A page does not wait for the lap once its delta is twice its size and spareDeltaBytes, which every further change would copy.
 	spareDeltaBytes = 4 << 10
 	// Nor once it has more deletions than half its records and spareDeletions, which every scan would pass over.
 	spareDeletions = 16
-	// journalFraction of a checkpoint is the least that it adds to the burden, which bounds a journal.
-	journalFraction = 3
 )
 
 // table is the records whose keys have the same first byte.
@@ -47,8 +43,8 @@ func (t *table) find(key string) slot { return t.index.Load().find(key) }
 // Store is a durable ordered set of records, whose keys begin with a byte below 0xff.
 // Its methods are called one at a time, and its readers work at any time.
 //
-// Every change is in the journal before it is in a delta, and a journal is dropped only once a lap that began
-// after its end is durable. Replaying it over pages that have some of its changes does no harm.
+// Apply writes nothing, and holds no lock that is held while the disk is written. A store is eager until it is told of the switch
+// to rules 8: it journals every checkpoint whole, as release 0.6.0 needs. From then on it is lazy, and leaves that to passes.
 type Store struct {
 	disk      Disk
 	filterKey keyed.Key
@@ -56,54 +52,69 @@ type Store struct {
 	tables    [0xff]table
 	segments  segments
 
-	// replayed says that a journal from before Open may remain, and loaded that Load's pages may be in the open segment.
-	replayed, loaded bool
-	// applied counts the calls of Apply.
-	applied uint64
+	// replayed says that a journal from before Open may remain.
+	replayed bool
+	// applies counts the calls of Apply.
+	applies uint64
 
-	// logMu is held through one step of rewriting. It and the two locks below are taken in this order.
-	logMu sync.Mutex
-	log   *pageLog
-	lap   *lap // nil between two
+	// logMu is held through one step of writing, and guards the fields below. It is taken before mu.
+	logMu    sync.Mutex
+	log      *pageLog
+	journals journals
+	lap      lap
+	pass     pass
+	standing manifest // the next manifest, as far as commit does not fill it in
+	gathered record.Batch
 
 	lastFile atomic.Uint32
-	mark     atomic.Uint64
-	// deltaBytes is the memory that all deltas hold. Apply waits while it is above maxDeltaBytes.
-	deltaBytes                 atomic.Int64
-	maxDeltaBytes, maxLapBytes int64
+	marks    atomic.Pointer[marks]
+	// switched says that the store may become lazy.
+	switched atomic.Bool
+	// deltaBytes is the memory that all deltas and the queue hold. Apply waits while it is above maxDeltaBytes.
+	deltaBytes                     atomic.Int64
+	maxDeltaBytes, maxJournalBytes int64
 
-	// commitMu is held while a manifest is written or the journal is switched.
-	commitMu sync.Mutex
+	// pressMu guards isAwaited, which says that the host is waiting for the disk.
+	pressMu   sync.Mutex
+	isAwaited bool
+
 	// mu is held while a batch is added, and guards the fields below.
 	mu      sync.Mutex
-	journal *journal // nil until there is something to write
-	// spare, unless 0, is a dropped journal that the next will overwrite, since freeing blocks can cost a disk as much as writing them.
-	spare    fileNumber
-	standing manifest // the next manifest, but for the open journal
-	failure  error
-	builder  deltaBuilder
-	// burdenBytes is what the checkpoints since the last lap began have added to the deltas, or a third of what they have added to the journal if that was more.
-	burdenBytes int64
+	failure error
+	builder deltaBuilder
+	// applied is the last checkpoint, and periodBytes the size of those since the last pass began.
+	applied     uint64
+	periodBytes int64
+	// queued are the checkpoints that the journal lacks, unless the store is lazy.
+	queued []record.Batch
+	lazy   bool
 	// bloated has a key of each page that should be rewritten at once.
 	bloated []string
 
 	// drained is signalled when deltas have gone, and stopped is closed when no more will.
-	drained      chan struct{}
-	stopped      chan struct{}
-	workWanted   chan struct{}
-	commitWanted chan struct{}
-	closing      chan struct{}
-	background   sync.WaitGroup
+	drained    chan struct{}
+	stopped    chan struct{}
+	workWanted chan struct{}
+	closing    chan struct{}
+	background sync.WaitGroup
 }
 
-// Mark returns the checkpoint that is durable.
-func (s *Store) Mark() uint64 { return s.mark.Load() }
+type marks struct{ oldest, newest uint64 }
+
+// Marks are those of variant.Store.
+func (s *Store) Marks() (oldest, newest uint64) {
+	m := s.marks.Load()
+	return m.oldest, m.newest
+}
+
+// Switch lets the store write what release 0.6.0 cannot open.
+func (s *Store) Switch() { s.switched.Store(true) }
 
 // Apply moves the store to a checkpoint. Every few times it checks that the files are still whole, and after any failure, which their loss may have caused.
 func (s *Store) Apply(checkpoint uint64, changes record.Batch) error {
 	err := s.apply(checkpoint, changes)
-	s.applied++
-	if err == nil && s.applied%checkEvery != 0 {
+	s.applies++
+	if err == nil && s.applies%checkEvery != 0 {
 		return nil
 	}
 	missing := s.checkFiles()
@@ -115,31 +126,28 @@ func (s *Store) Apply(checkpoint uint64, changes record.Batch) error {
 }
 
 func (s *Store) apply(checkpoint uint64, changes record.Batch) error {
-	err := s.sealLoads()
-	if err != nil {
-		return err
-	}
 	s.waitForRoom()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.failure == nil {
-		s.failure = s.writeJournal(changes)
-	}
 	if s.failure != nil {
 		return s.failure
 	}
-	s.builder.addedBytes = 0
-	s.bloated = append(s.bloated, s.hold(&s.builder, changes, nil)...)
-	s.burdenBytes += max(s.builder.addedBytes, int64(len(changes))/journalFraction)
-	s.standing.checkpoint = max(s.standing.checkpoint, checkpoint)
-	signal(s.commitWanted)
-	if len(changes) > 0 {
-		signal(s.workWanted)
+	if !s.lazy && len(changes) > 0 {
+		s.queued = append(s.queued, changes)
+		s.deltaBytes.Add(int64(len(changes)))
 	}
+	s.hold(changes)
+	s.applied = max(s.applied, checkpoint)
+	s.periodBytes += int64(len(changes))
+	signal(s.workWanted)
 	return nil
 }
 
 func (s *Store) waitForRoom() {
+	if s.deltaBytes.Load() <= s.maxDeltaBytes {
+		return
+	}
+	defer s.await()()
 	for s.deltaBytes.Load() > s.maxDeltaBytes {
 		signal(s.workWanted)
 		select {
@@ -150,17 +158,37 @@ func (s *Store) waitForRoom() {
 	}
 }
 
+// await tells the disk that the host is waiting for it, until the function that it returns is called.
+func (s *Store) await() (end func()) {
+	set := func(isAwaited bool, share float64) {
+		s.pressMu.Lock()
+		defer s.pressMu.Unlock()
+		s.isAwaited = isAwaited
+		s.disk.Press(share)
+	}
+	set(true, 1)
+	return func() { set(false, 0) }
+}
+
+func (s *Store) press(share float64) {
+	s.pressMu.Lock()
+	defer s.pressMu.Unlock()
+	if !s.isAwaited {
+		s.disk.Press(min(max(share, 0), 1))
+	}
+}
+
 // Load writes a sorted batch straight into pages. No change that has been applied since Open lies within its span of keys.
 func (s *Store) Load(records record.Batch) error {
+	defer s.await()()
 	if s.replayed {
-		// The journal's changes are older than these, and would hide them.
+		// The journals' changes are older than these, and might hide them.
 		s.replayed = false
 		err := s.withLog(s.sweep)
 		if err != nil {
 			return err
 		}
 	}
-	s.loaded = true
 	return s.withLog(func() error {
 		for len(records) > 0 {
 			t := &s.tables[firstKey(records)[0]]
@@ -183,7 +211,8 @@ func (s *Store) loadInto(next *step, at slot, records *record.Batch) {
 	own := takeBelow(records, upper)
 	if at.cell().IsSet() {
 		s.mu.Lock()
-		s.holdInPage(&s.builder, at, own)
+		s.builder.merge(at.cell(), own)
+		s.account(&s.builder)
 		s.mu.Unlock()
 		own = nil
 	}
@@ -192,21 +221,13 @@ func (s *Store) loadInto(next *step, at slot, records *record.Batch) {
 	next.bytes += len(own)
 }
 
-// sealLoads makes what was loaded durable, which it must be before any later checkpoint is.
-func (s *Store) sealLoads() error {
-	if !s.loaded {
-		return nil
-	}
-	s.loaded = false
-	return s.withLog(s.log.seal)
-}
-
 // withLog does some work on the log, unless earlier work has failed and left it half done.
 func (s *Store) withLog(work func() error) error {
 	s.logMu.Lock()
 	defer s.logMu.Unlock()
 	err := s.failed()
 	if err == nil {
+		s.log.noteJournal()
 		err = work()
 	}
 	if err != nil {
@@ -215,34 +236,10 @@ func (s *Store) withLog(work func() error) error {
 	return nil
 }
 
-func (s *Store) writeJournal(changes record.Batch) error {
-	if len(changes) == 0 {
-		return nil
-	}
-	if s.journal == nil {
-		number := s.nextFile()
-		file, err := s.createJournal(number.name(journalSuffix))
-		if err != nil {
-			return err
-		}
-		s.journal = &journal{number: number, file: file}
-	}
-	return s.journal.append(changes)
-}
-
-func (s *Store) createJournal(name string) (Appender, error) {
-	if s.spare == 0 {
-		return s.disk.Create(name)
-	}
-	err := s.disk.Rename(s.spare.name(journalSuffix), name)
-	if err != nil {
-		return nil, err
-	}
-	s.spare = 0
-	return s.disk.Overwrite(name)
-}
-
 func (s *Store) nextFile() fileNumber { return fileNumber(s.lastFile.Add(1)) }
+
+// nextPosition is the start of the next file.
+func (s *Store) nextPosition() position { return position{fileNumber(s.lastFile.Load() + 1), 0} }
 
 func firstKey(changes record.Batch) string {
 	if changes[0]|changes[1] < 0x80 { // nearly always
@@ -252,24 +249,36 @@ func firstKey(changes record.Batch) string {
 	return text.Of(change.Key)
 }
 
-// hold puts a sorted batch into deltas, but for the pages that already have it, and returns a key of each page that is now bloated.
-// It needs mu, or else that nobody else uses the batch's tables.
-func (s *Store) hold(b *deltaBuilder, changes record.Batch, has func(address) bool) (bloated []string) {
+// hold puts a sorted batch into deltas. It needs mu.
+func (s *Store) hold(changes record.Batch) {
+	s.eachPage(changes, func(at slot, upper string, l label, own record.Batch) {
+		s.builder.merge(at.cell(), own)
+		if isBloated(upper, l, at.delta()) {
+			s.bloated = append(s.bloated, strings.Clone(firstKey(own)))
+		}
+	})
+	s.account(&s.builder)
+}
+
+// account counts the memory that a builder has added.
+func (s *Store) account(b *deltaBuilder) {
+	s.deltaBytes.Add(b.heldBytes)
+	b.heldBytes = 0
+}
+
+// eachPage visits each page that a sorted batch touches, with the changes that are its own.
+func (s *Store) eachPage(changes record.Batch, visit func(at slot, upper string, l label, own record.Batch)) {
 	var room [stageLookups]Lookup
 	for len(changes) > 0 {
 		for _, next := range s.locatePages(room[:0], changes) {
 			upper, l := next.at.read()
-			own := takeBelow(&changes, upper)
-			if has != nil && has(l.address) {
-				continue
-			}
-			merged := s.holdInPage(b, next.at, own)
-			if merged.size() > 2*int(l.bytes)+spareDeltaBytes || isHollow(upper, l, merged) {
-				bloated = append(bloated, strings.Clone(next.Key))
-			}
+			visit(next.at, upper, l, takeBelow(&changes, upper))
 		}
 	}
-	return bloated
+}
+
+func isBloated(upper string, l label, changes delta) bool {
+	return changes.size() > 2*int(l.bytes)+spareDeltaBytes || isHollow(upper, l, changes)
 }
 
 // isHollow reports whether a page is mostly deleted. One of large records has too few for spareDeletions, and any number of those
@@ -310,16 +319,6 @@ func (s *Store) locatePages(lookups []Lookup, changes record.Batch) []Lookup {
 	return lookups
 }
 
-// holdInPage adds some of a page's own changes to its delta, and returns that.
-func (s *Store) holdInPage(b *deltaBuilder, at slot, changes record.Batch) delta {
-	oldSize, oldFootprint := at.delta().size(), at.cell().Footprint()
-	b.merge(at.cell(), changes)
-	merged := at.delta()
-	b.addedBytes += int64(merged.size() - oldSize)
-	s.deltaBytes.Add(int64(at.cell().Footprint() - oldFootprint))
-	return merged
-}
-
 // Scan yields the records from start up to but not including end, from the disk and never from the cache.
 func (s *Store) Scan(start, end string, yield shelf.Yield) error {
 	r := s.NewReader(new(text.Arena))
@@ -335,32 +334,44 @@ func (s *Store) Scan(start, end string, yield shelf.Yield) error {
 }
 
 // Flush makes all that was applied or loaded durable.
-func (s *Store) Flush() error { return errors.Join(s.sealLoads(), s.commit()) }
+func (s *Store) Flush() error {
+	defer s.await()()
+	return s.withLog(func() error {
+		err := s.finishPass()
+		if err != nil {
+			return err
+		}
+		s.beginPass()
+		return s.finishPass()
+	})
+}
 
-// commit syncs the journal, and writes a manifest.
+// commit syncs the journal, writes a manifest, and drops the journals that the lap has outrun. It is called when no segment is open.
 func (s *Store) commit() error {
-	s.commitMu.Lock()
-	defer s.commitMu.Unlock()
-	s.mu.Lock()
-	next := s.standing
-	open := s.journal
-	if open != nil {
-		next.journals = append(slices.Clip(next.journals), extent{file: open.number, end: open.bytes})
-	}
-	err := s.failure
-	s.mu.Unlock()
-
-	if err == nil && open != nil {
-		err = open.file.Sync()
-	}
+	m := &s.standing
+	applied, err := s.drain()
 	if err == nil {
-		err = next.write(s.disk)
+		err = s.journals.sync()
 	}
 	if err != nil {
-		return s.fail(err)
+		return err
 	}
-	s.mark.Store(next.checkpoint)
-	return nil
+	m.newest = max(m.newest, applied)
+	if !m.lazy {
+		m.oldest = applied
+	}
+	unlisted := s.journals.unlist()
+	m.journals = s.journals.extents()
+	m.lastFile = fileNumber(s.lastFile.Load())
+	err = m.write(s.disk)
+	if err != nil {
+		return err
+	}
+	s.marks.Store(&marks{m.oldest, m.newest})
+	for _, j := range unlisted {
+		err = errors.Join(err, s.journals.setSpare(j.file))
+	}
+	return err
 }
 
 // fail stops the store for good: after a failed sync, a later one that succeeds proves nothing.
@@ -379,22 +390,29 @@ func (s *Store) failed() error {
 
 // Close sweeps, so that the next Open has no journal to replay and hold in memory. It is safe to kill the process meanwhile.
 func (s *Store) Close() error {
+	defer s.await()()
 	close(s.closing)
 	s.background.Wait()
-	err := s.withLog(s.sweep)
-	if err == nil {
+	err := s.withLog(func() error {
+		err := s.sweep()
+		if err != nil {
+			return err
+		}
+		// No delta is left for a pass.
+		s.standing.oldest = s.applied
 		s.log.slackBytes = 0
-		err = s.withLog(s.log.tidy)
-	}
-	if err == nil && s.spare != 0 {
-		err = s.disk.Remove(s.spare.name(journalSuffix))
-	}
+		err = s.log.tidy()
+		if err != nil {
+			return err
+		}
+		return s.journals.setSpare(0)
+	})
 	return errors.Join(err, s.closeFiles())
 }
 
 func (s *Store) closeFiles() (err error) {
-	if s.journal != nil {
-		err = s.journal.file.Close()
+	if s.journals.open != nil {
+		err = s.journals.open.file.Close()
 	}
 	if s.log.file != nil {
 		err = errors.Join(err, s.log.file.Close())
@@ -412,29 +430,16 @@ func signal(wanted chan<- struct{}) {
 	}
 }
 
-func (s *Store) commitWhenWanted() {
-	for {
-		select {
-		case <-s.closing:
-			return
-		case <-s.commitWanted:
-		}
-		select {
-		case <-s.closing:
-			return
-		case <-time.After(commitDelay):
-		}
-		_ = s.commit() // the next call reports a failure
-	}
-}
-
 func (s *Store) tendWhenWanted() {
 	defer close(s.stopped)
+	clock := time.NewTicker(tendEvery)
+	defer clock.Stop()
 	for {
 		select {
 		case <-s.closing:
 			return
 		case <-s.workWanted:
+		case <-clock.C:
 		}
 		err := s.withLog(func() error {
 			worked, err := s.tend()

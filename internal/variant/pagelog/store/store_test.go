@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -82,65 +81,12 @@ func contents(s *Store) (map[string]string, error) {
 	return state, err
 }
 
-func TestPowerCutAtAnyMoment(t *testing.T) {
-	const checkpoints = 60
-	type cut struct {
-		disk     *memoryDisk
-		promised uint64
-	}
-	var cuts []cut
-	var running atomic.Pointer[Store]
-	random := rand.New(rand.NewPCG(1, 1))
-	disk := newMemoryDisk()
-	disk.changing = func() {
-		s := running.Load()
-		if s == nil {
-			cuts = append(cuts, cut{disk.afterPowerCut(random), 0})
-		} else if random.IntN(8) == 0 {
-			cuts = append(cuts, cut{disk.afterPowerCut(random), s.Mark()})
-		}
-	}
-	s := mustOpen(t, disk)
-	running.Store(s)
-	for number := uint64(1); number <= checkpoints; number++ {
-		must(t, s.Load(drawLoad(number)))
-		must(t, s.Apply(number, drawCheckpoint(number)))
-		if number%4 == 0 {
-			must(t, s.Flush())
-		}
-	}
-	must(t, s.Close())
-
-	reopened := map[uint64][]*Store{}
-	for _, c := range cuts {
-		s := mustOpen(t, c.disk)
-		if s.Mark() < c.promised {
-			t.Fatalf("the mark fell from %d to %d", c.promised, s.Mark())
-		}
-		reopened[s.Mark()] = append(reopened[s.Mark()], s)
-	}
-	want := map[string]string{}
-	for number := uint64(0); number <= checkpoints; number++ {
-		for _, s := range reopened[number] {
-			got, err := contents(s)
-			must(t, errors.Join(err, s.Close()))
-			// What was loaded after the mark may have reached the disk, or not.
-			maps.DeleteFunc(got, func(key, _ string) bool { return key[0] == 'n' && key >= keyOf('n', 10*int(number+1)) })
-			if !maps.Equal(got, want) {
-				t.Fatalf("a store with mark %d has other records than that checkpoint", number)
-			}
-		}
-		follow(want, drawLoad(number+1))
-		follow(want, drawCheckpoint(number+1))
-	}
-	t.Logf("%d cuts, at %d marks", len(cuts), len(reopened))
-}
-
 // TestReadsWhilePagesMove reads records that never change, while their neighbours do.
 func TestReadsWhilePagesMove(t *testing.T) {
 	disk := newMemoryDisk()
 	s := mustOpen(t, disk)
 	const every = 50
+	s.Switch()
 	var steady record.Batch
 	for n := 0; n < keysInTable; n += every {
 		steady.Put([]byte(keyOf('e', n)+"!"), []byte("steady"))
@@ -194,105 +140,6 @@ func TestReadsWhilePagesMove(t *testing.T) {
 	liveBytes := s.log.liveBytes.Load()
 	if diskBytes > liveBytes*3/2+2*minSegmentBytes {
 		t.Errorf("the log has %d bytes, for %d in current pages", diskBytes, liveBytes)
-	}
-}
-
-// killedStore returns the files of a store with a long journal, and its records.
-func killedStore(t *testing.T, random *rand.Rand) (*memoryDisk, map[string]string) {
-	disk := newMemoryDisk()
-	s, err := Open(Options{Disk: disk, Reader: memoryReader{disk}, MemoryBytes: 1 << 30})
-	must(t, err)
-	want := map[string]string{}
-	for number := uint64(1); number <= 30; number++ {
-		must(t, s.Apply(number, drawCheckpoint(number)))
-		follow(want, drawCheckpoint(number))
-	}
-	must(t, s.Flush())
-	var crashed *memoryDisk
-	must(t, disk.change(func() { crashed = disk.afterPowerCut(random) }))
-	must(t, s.Close())
-	return crashed, want
-}
-
-// forgetIncludes leaves a manifest that says no more than the last release's.
-func forgetIncludes(t *testing.T, disk *memoryDisk) {
-	m, err := readManifest(disk)
-	for i := range m.segments {
-		m.segments[i].includes = position{}
-	}
-	must(t, errors.Join(err, m.write(disk)))
-}
-
-func TestReplayLeavesOutWhatPagesHave(t *testing.T) {
-	var written [2]int
-	for i := range written {
-		disk := newMemoryDisk()
-		s, err := Open(Options{Disk: disk, Reader: memoryReader{disk}, MemoryBytes: 1 << 30})
-		must(t, err)
-		want := map[string]string{}
-		for number := uint64(1); number <= 12; number++ {
-			must(t, s.Apply(number, drawCheckpoint(number)))
-			follow(want, drawCheckpoint(number))
-			must(t, s.withLog(func() error {
-				_, err := s.tend()
-				return errors.Join(err, s.log.seal())
-			}))
-		}
-		var crashed *memoryDisk
-		must(t, disk.change(func() { crashed = disk.afterPowerCut(rand.New(rand.NewPCG(6, 6))) }))
-		must(t, s.Close())
-		if i == 1 {
-			forgetIncludes(t, crashed)
-		}
-		crashed.changing = func() { written[i]++ }
-		s = mustOpen(t, crashed)
-		crashed.changing = nil
-		got, err := contents(s)
-		must(t, errors.Join(err, s.Close()))
-		if !maps.Equal(got, want) {
-			t.Fatal("the records are not those of the last checkpoint")
-		}
-	}
-	if 2*written[0] > written[1] {
-		t.Errorf("the replay wrote %d times, and %d when it knew nothing of the pages", written[0], written[1])
-	}
-}
-
-// TestPowerCutWhileReplaying is for the pages that Open itself writes.
-func TestPowerCutWhileReplaying(t *testing.T) {
-	random := rand.New(rand.NewPCG(4, 4))
-	crashed, want := killedStore(t, random)
-	forgetIncludes(t, crashed)
-	cutPowerWhileReplaying(t, random, crashed, want, 4)
-}
-
-func TestPowerCutWhileReplayingOnlyWhatPagesLack(t *testing.T) {
-	random := rand.New(rand.NewPCG(4, 4))
-	crashed, want := killedStore(t, random)
-	cutPowerWhileReplaying(t, random, crashed, want, 1)
-}
-
-// cutPowerWhileReplaying cuts at about one change in so many.
-func cutPowerWhileReplaying(t *testing.T, random *rand.Rand, crashed *memoryDisk, want map[string]string, oneIn int) {
-	var cuts []*memoryDisk
-	crashed.changing = func() {
-		if random.IntN(oneIn) == 0 {
-			cuts = append(cuts, crashed.afterPowerCut(random))
-		}
-	}
-	s := mustOpen(t, crashed)
-	crashed.changing = nil
-	must(t, s.Close())
-	if len(cuts) < 5 {
-		t.Fatalf("the replay wrote too little for more than %d cuts", len(cuts))
-	}
-	for _, cut := range cuts {
-		s = mustOpen(t, cut)
-		got, err := contents(s)
-		must(t, errors.Join(err, s.Close()))
-		if !maps.Equal(got, want) {
-			t.Fatal("the records are not those of the last checkpoint")
-		}
 	}
 }
 

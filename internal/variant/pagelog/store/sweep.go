@@ -1,19 +1,23 @@
 package store
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 
-	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant/pagelog/shelf"
 )
 
 const (
-	// A lap is due when the burden is this fraction of the log, which bounds how often a page is rewritten.
-	lapFraction = 2
-	minLapBytes = 16 << 20
+	// The journals may hold so many times the log, or else minJournalBytes, as far as Options.MemoryBytes allows.
+	journalsPerLog  = 2
+	minJournalBytes = 32 << 20
+	// The lap rests while the deltas and the journals are within this part of their bounds, and does not rest at all beyond the second.
+	easyShare    = 0.5
+	pressedShare = 15.0 / 16
 	// A page is not worth rewriting for a delta below this fraction of it.
 	lightFraction = 4
-	// A lap may carry this fraction of what memory allows for deltas over to the next, but no more than its burden.
+	// A lap may carry this fraction of what the deltas and the journals may hold over to the next.
 	carriedFraction = 3
 	// wholeWeight is the weight of a delta that is as large as its page.
 	wholeWeight = 256
@@ -21,55 +25,108 @@ const (
 	sampleEvery = 16
 )
 
-// lap is one pass through the keys, which rewrites each page that has a delta, or else carries a light delta over to the open journal.
-// The journals that were closed at its start can then be dropped. It keeps pace with the checkpoints, to end when the next is due, so that
-// the disk sees a steady load and each page has gathered as many changes as memory allows.
+// lapPlace is how far the laps have come. They go on in table, from the page that holds the key from.
+type lapPlace struct {
+	number, table int
+	from          string
+}
+
+func (p lapPlace) isBefore(other lapPlace) bool {
+	return cmp.Or(cmp.Compare(p.number, other.number), cmp.Compare(p.table, other.table), cmp.Compare(p.from, other.from)) < 0
+}
+
+func (p lapPlace) oneLapOn() lapPlace { return lapPlace{p.number + 1, p.table, strings.Clone(p.from)} }
+
+// lap goes round and round the keys, and rewrites each page that has a delta, or else carries a light delta over to the open journal.
+// A journal can be dropped once the lap has gone round since it was closed. The lap keeps pace with the journals, and the more briskly
+// the fuller they or the deltas are. So the disk sees a steady load, and each page has gathered as many changes as memory allows.
 type lap struct {
-	journals []extent
-	// It goes on in table, from the page that holds the key from.
-	table int
-	from  string
-	// passedBytes are the pages behind it, of about wholeBytes.
-	passedBytes, wholeBytes int64
-	// carryBytes is how much it may still carry, of the deltas that weigh less than heavy.
+	lapPlace
+	// owedBytes of pages should have been passed by now.
+	owedBytes float64
+	// carryBytes is how much it may still carry in this round, of the deltas that weigh less than heavy.
 	carryBytes int64
 	heavy      int
+	// phase brings the first round forward.
+	phase float64
 }
 
-// lapBytes is the burden that calls for one lap.
-func (s *Store) lapBytes() int64 {
-	return min(max(s.log.liveBytes.Load()/lapFraction, minLapBytes), s.maxLapBytes)
+// owe follows each write of new changes to the journal. It and all below need logMu.
+func (l *lap) owe(s *Store, journalledBytes int64) {
+	easy := easyShare
+	if l.number == 0 {
+		easy *= 1 - l.phase/2
+	}
+	fullness := min(s.fullness(), pressedShare)
+	pace := max(fullness-easy, 0) / (1 - fullness)
+	l.owedBytes += pace * float64(journalledBytes) / float64(s.roomBytes()) * float64(s.log.liveBytes.Load())
 }
 
-// tend does one piece of the work that is due, and reports whether there was any. It and all below need logMu.
+func (s *Store) journalRoomBytes() int64 {
+	return min(max(s.log.liveBytes.Load()*journalsPerLog, minJournalBytes), s.maxJournalBytes)
+}
+
+func (s *Store) roomBytes() int64 { return min(s.maxDeltaBytes, s.journalRoomBytes()) }
+
+func (s *Store) memoryShare() float64 { return float64(s.deltaBytes.Load()) / float64(s.maxDeltaBytes) }
+
+// fullness is how near the deltas or the journals are to their bounds.
+func (s *Store) fullness() float64 {
+	return max(s.memoryShare(), float64(s.journals.neededBytes())/float64(s.journalRoomBytes()))
+}
+
+// tend does one piece of each kind of work that is due, and reports whether there was any.
 func (s *Store) tend() (worked bool, err error) {
+	if s.switched.Load() && !s.standing.lazy {
+		return true, s.becomeLazy()
+	}
+	_, err = s.drain()
+	if err == nil && s.journals.openBytes() > s.journalRoomBytes()/journalFraction {
+		err = s.journals.close()
+	}
+	if err != nil {
+		return false, err
+	}
+	s.log.noteJournal()
 	s.mu.Lock()
 	bloated := s.bloated
 	s.bloated = nil
-	s.log.noteJournal()
-	due := float64(s.burdenBytes) / float64(s.lapBytes())
+	due := s.passDue()
 	s.mu.Unlock()
 
+	fullness := s.fullness()
+	s.press(max((fullness-pressedShare)/(1-pressedShare), due-1))
 	err = s.rewriteAt(bloated)
-	pressed := s.deltaBytes.Load() > s.maxDeltaBytes/8*7
-	switch {
-	case err != nil:
+	if err != nil {
 		return false, err
-	case s.lap == nil && (due >= 1 || pressed):
-		return true, s.beginLap(min(s.lapBytes(), s.maxDeltaBytes/carriedFraction))
-	case s.lap != nil && (due >= 1 || pressed || float64(s.lap.passedBytes) < due*float64(s.lap.wholeBytes)):
-		return true, s.advance()
 	}
-	return false, nil
+	switch {
+	case due >= 1:
+		worked = true
+		err = s.nextPass()
+	case s.isPassing() && float64(s.pass.savedBytes) <= due*float64(s.pass.wholeBytes):
+		worked = true
+		err = s.advancePass()
+	}
+	if err == nil && (s.lap.owedBytes > 0 || fullness > pressedShare) {
+		return true, s.advance(true)
+	}
+	return worked, err
 }
 
-// sweep makes a whole lap at once.
+// sweep makes a whole lap at once, carries nothing, and drops the journals.
 func (s *Store) sweep() error {
-	err := s.beginLap(0)
-	for err == nil && s.lap != nil {
-		err = s.advance()
+	_, err := s.drain()
+	if err == nil {
+		err = s.journals.close()
 	}
-	return err
+	for end := s.lap.oneLapOn(); err == nil && s.lap.isBefore(end); {
+		err = s.advance(false)
+	}
+	if err != nil {
+		return err
+	}
+	return s.log.tidy()
 }
 
 func weightOf(deltaBytes int64, l label) int {
@@ -78,9 +135,6 @@ func weightOf(deltaBytes int64, l label) int {
 
 // heavyFor returns the weight below which deltas come to about so many bytes. Carrying the lightest spares the most pages.
 func (s *Store) heavyFor(bytes int64) (heavy int) {
-	if bytes == 0 {
-		return 0
-	}
 	var bytesByWeight [wholeWeight / lightFraction]int64
 	deltas := 0
 	for i := range s.tables {
@@ -107,36 +161,13 @@ func (s *Store) heavyFor(bytes int64) (heavy int) {
 	return heavy
 }
 
-// beginLap closes the open journal.
-func (s *Store) beginLap(carryBytes int64) error {
-	// The rest is for the deltas that will come before the lap reaches their pages.
-	heavy := s.heavyFor(carryBytes / 4 * 3)
-	s.commitMu.Lock()
-	defer s.commitMu.Unlock()
-	s.mu.Lock()
-	open := s.journal
-	s.journal = nil
-	s.burdenBytes = 0
-	if open != nil {
-		s.standing.journals = append(slices.Clip(s.standing.journals), extent{file: open.number, end: open.bytes})
-	}
-	s.lap = &lap{journals: s.standing.journals, wholeBytes: s.log.liveBytes.Load(), carryBytes: carryBytes, heavy: heavy}
-	s.mu.Unlock()
-	if open == nil {
-		return nil
-	}
-	err := open.close()
-	if err != nil {
-		return s.fail(err) // before a commit can list it
-	}
-	return nil
-}
-
 // advance takes one step of the lap.
-func (s *Store) advance() error {
-	l := s.lap
-	if l.table == len(s.tables) {
-		return s.endLap()
+func (s *Store) advance(mayCarry bool) error {
+	l := &s.lap
+	if mayCarry && l.table == 0 && l.from == "" {
+		l.carryBytes = s.roomBytes() / carriedFraction
+		// The rest is for the deltas that will come before the lap reaches their pages.
+		l.heavy = s.heavyFor(l.carryBytes / 4 * 3)
 	}
 	t := &s.tables[l.table]
 	var next step
@@ -144,11 +175,11 @@ func (s *Store) advance() error {
 	t.index.Load().each(l.from, func(at slot) bool {
 		upper, passed := at.read()
 		l.from = upper
-		l.passedBytes += int64(passed.bytes)
+		l.owedBytes = max(l.owedBytes-float64(passed.bytes), -stepBytes)
 		deltaBytes := int64(at.delta().size())
 		switch {
 		case deltaBytes == 0:
-		case weightOf(deltaBytes, passed) < l.heavy && deltaBytes <= l.carryBytes:
+		case mayCarry && weightOf(deltaBytes, passed) < l.heavy && deltaBytes <= l.carryBytes:
 			l.carryBytes -= deltaBytes
 			light = append(light, at)
 		default:
@@ -156,60 +187,31 @@ func (s *Store) advance() error {
 		}
 		return !next.isFull() && len(light) < stepPages
 	})
-	if l.from == shelf.Top {
-		l.table++
-		l.from = ""
-	}
 	err := s.carry(light)
+	if err == nil {
+		err = s.log.rewriter.rewrite(t, next)
+	}
 	if err != nil {
 		return err
 	}
-	return s.rewriteAndClean(t, next)
+	if l.from == shelf.Top {
+		l.lapPlace = lapPlace{number: l.number, table: l.table + 1}
+	}
+	if l.table == len(s.tables) {
+		l.lapPlace = lapPlace{number: l.number + 1}
+	}
+	return s.sealAndClean()
 }
 
-// carry writes some pages' deltas to the open journal. It reads them under mu, so that no newer change can come before them there.
+// carry writes some pages' deltas to the open journal. A queued checkpoint that follows them there may be older, but then
+// so do all later ones, before the next commit.
 func (s *Store) carry(light []slot) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	var changes record.Batch
+	changes := s.gathered[:0]
 	for _, at := range light {
 		changes = at.delta().appendSince(changes, "")
 	}
-	if s.failure == nil {
-		s.failure = s.writeJournal(changes)
-	}
-	return s.failure
-}
-
-func (s *Store) endLap() error {
-	swept := s.lap.journals
-	s.lap = nil
-	err := s.log.tidy()
-	if err != nil || len(swept) == 0 {
-		return err
-	}
-	s.mu.Lock()
-	s.standing.journals = nil
-	s.mu.Unlock()
-	err = s.commit()
-	for _, e := range swept {
-		if err == nil {
-			err = s.drop(e.file)
-		}
-	}
-	return err
-}
-
-// drop makes a journal the spare, and removes the one that was. No durable manifest lists either.
-func (s *Store) drop(number fileNumber) error {
-	s.mu.Lock()
-	unused := s.spare
-	s.spare = number
-	s.mu.Unlock()
-	if unused == 0 {
-		return nil
-	}
-	return s.disk.Remove(unused.name(journalSuffix))
+	s.gathered = changes
+	return s.journals.write(changes)
 }
 
 // rewriteAt rewrites the pages that hold some keys, if they still have deltas.
@@ -234,10 +236,17 @@ func (s *Store) rewriteAt(keys []string) error {
 
 func (s *Store) rewriteAndClean(t *table, next step) error {
 	err := s.log.rewriter.rewrite(t, next)
-	if err != nil || !s.log.isFull() {
+	if err != nil {
 		return err
 	}
-	err = s.log.seal()
+	return s.sealAndClean()
+}
+
+func (s *Store) sealAndClean() error {
+	if !s.log.isFull() {
+		return nil
+	}
+	err := s.log.seal()
 	if err != nil {
 		return err
 	}
