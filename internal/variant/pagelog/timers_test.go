@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ledgerline/internal/core/variant"
+	"ledgerline/internal/daemon/background"
 	"ledgerline/internal/daemon/pagecache"
 	"ledgerline/meta"
 )
@@ -19,7 +20,7 @@ func TestARenewalThatKeepsTheDeadlineKeepsTheTimer(t *testing.T) {
 		}
 	}
 	dir := t.TempDir()
-	s, err := Open(variant.Options{Dir: dir, MemoryBytes: 64 << 20, Reader: pagecache.New(dir)})
+	s, err := Open(variant.Options{Dir: dir, MemoryBytes: 64 << 20, Reader: pagecache.New(dir), Writer: background.Alone()})
 	must(err)
 	defer s.Close()
 	m, err := s.Start(0, 0)

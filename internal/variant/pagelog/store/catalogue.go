@@ -15,6 +15,10 @@ import (
 type catalogue struct {
 	mixer    *keyed.Mixer
 	contents []text.Fields // oldest first
+	// places has the place of each segment among those.
+	places map[fileNumber]int
+	// lacksSegment says that a current page lies in none of them.
+	lacksSegment atomic.Bool
 	// lines has one for each listing, oldest first, from 1 on.
 	lines []line
 	// newest is a hash table, with the newest line for each table and lower bound.
@@ -37,13 +41,14 @@ const (
 // recover makes the indexes, with full nodes.
 func (g *pageLog) recover(sealed []extent) error {
 	s := g.store
-	c := catalogue{mixer: s.mixer, contents: make([]text.Fields, len(sealed))}
+	c := catalogue{mixer: s.mixer, contents: make([]text.Fields, len(sealed)), places: map[fileNumber]int{}}
 	loans := make([]*loan, len(sealed))
 	for i, e := range sealed {
 		err := s.segments.add(e.file)
 		if err != nil {
 			return err
 		}
+		c.places[e.file] = i
 		loans[i] = s.segments.newLoan()
 		defer loans[i].end()
 	}
@@ -70,6 +75,9 @@ func (g *pageLog) recover(sealed []extent) error {
 			return corrupt(manifestName, "lacks a segment")
 		}
 		s.tables[i].index.Store(c.index(chain, liveBytes))
+	}
+	if c.lacksSegment.Load() {
+		return corrupt(manifestName, "lacks a segment")
 	}
 	for i, e := range sealed {
 		g.uses[e.file] = &segmentUse{contents: e}
@@ -162,7 +170,11 @@ func (c *catalogue) index(chain []uint32, liveBytes []atomic.Int64) *node {
 			for i, at := range lines {
 				l := c.listing(at)
 				members[i].item = l.item
-				counted[c.lines[at].contents] += int64(l.label().bytes)
+				a := l.label().address
+				counted[c.lines[at].contents] += int64(a.newest().bytes)
+				if a.isSupplemented() {
+					c.countKept(counted, a.part)
+				}
 			}
 			leaves[task] = gather(leaves[task], members[:len(lines)])
 		}
@@ -173,4 +185,13 @@ func (c *catalogue) index(chain []uint32, liveBytes []atomic.Int64) *node {
 		}
 	})
 	return rootOver(slices.Concat(leaves...))
+}
+
+// countKept counts a page into another segment than the one that lists it.
+func (c *catalogue) countKept(counted []int64, kept part) {
+	place, ok := c.places[kept.segment]
+	if !ok {
+		c.lacksSegment.Store(true)
+	}
+	counted[place] += int64(kept.bytes)
 }

@@ -15,6 +15,8 @@ type Lookup struct {
 	// address is that of the page, if the index cannot tell the value.
 	address address
 	cached  page
+	// isSupplemented says that the page's supplement may have the key, and isKept that the page will be cached.
+	isSupplemented, isKept bool
 }
 
 const (
@@ -45,9 +47,15 @@ func (l *Lookup) NeedsDisk() bool { return l.address != address{} }
 func (r *Reader) Finish(lookups []Lookup) {
 	kept := len(r.wanted)
 	for i := range lookups {
-		if lookups[i].address != (address{}) {
-			r.wanted = append(r.wanted, lookups[i].address)
+		l := &lookups[i]
+		if !l.NeedsDisk() {
+			continue
 		}
+		l.isKept = r.store.tables[l.Key[0]].cache.deserves(r.store.mixer.Number(l.address.position()))
+		if !l.isKept && !l.isSupplemented {
+			l.address.supplement = part{}
+		}
+		r.wanted = append(r.wanted, l.address)
 	}
 	if len(r.wanted) == 0 {
 		return
@@ -107,7 +115,7 @@ func (r *Reader) lookInMemory(lookups []Lookup) {
 	}
 	for i := range lookups {
 		l := &lookups[i]
-		l.Value, l.address = r.lookBeside(l.at, l.Key)
+		l.Value, l.address, l.isSupplemented = r.lookBeside(l.at, l.Key)
 		if l.address != (address{}) {
 			l.at.leaf.pages[l.at.i].Prefetch(0)
 		}
@@ -118,18 +126,20 @@ func (r *Reader) lookInMemory(lookups []Lookup) {
 			l.cached = l.at.use()
 		}
 		if l.cached != "" {
-			l.cached.prefetchEnds()
+			p, _ := l.address.split(l.cached)
+			p.prefetchEnds()
 		}
 	}
 	for i := range lookups {
 		if lookups[i].cached != "" {
-			lookups[i].cached.prefetchRestarts()
+			p, _ := lookups[i].address.split(lookups[i].cached)
+			p.prefetchRestarts()
 		}
 	}
 	for i := range lookups {
 		l := &lookups[i]
 		if l.cached != "" {
-			l.Value = r.lookIn(l.cached, l.Key)
+			l.Value, _ = r.lookIn(l.cached, l.address, l.Key)
 			l.address = address{}
 		}
 	}
@@ -150,14 +160,13 @@ func (r *Reader) lookInLoan(lookups []Lookup, pages []page) {
 			l.Value = r.Get(l.Key)
 			continue
 		}
-		l.Value = r.lookIn(p, l.Key)
-		if r.cursor.pattern == "" {
-			l.Value = r.values.Copy(l.Value)
+		value, isBorrowed := r.lookIn(p, l.address, l.Key)
+		if isBorrowed {
+			value = r.values.Copy(value)
 		}
-		t := &r.store.tables[l.Key[0]]
-		deserving := t.cache.deserves(r.store.mixer.Number(l.address.position()))
-		if deserving {
-			t.keep(l.address, p)
+		l.Value = value
+		if l.isKept {
+			r.store.tables[l.Key[0]].keep(l.address, p)
 		}
 	}
 	r.Hasty = hasty

@@ -115,6 +115,20 @@ func (n *node) find(key string) slot {
 	return slot{n, n.search(key)}
 }
 
+// lowerOf returns the lower bound of the page whose span holds a key.
+func (n *node) lowerOf(key string) (lower string) {
+	for {
+		i := n.search(key)
+		if i > 0 {
+			lower = upperOf(n.item(i - 1))
+		}
+		if n.children == nil {
+			return lower
+		}
+		n = n.children[i]
+	}
+}
+
 // each visits the pages from the one that holds a key on, until visit returns false.
 func (n *node) each(key string, visit func(slot) bool) bool {
 	more := true

@@ -57,6 +57,16 @@ type draft struct {
 	// warm says that it should be cached.
 	warm    bool
 	isLoose bool
+	// kept is the page that its supplement follows in the cache.
+	kept page
+}
+
+// written returns the part that is being written.
+func (d *draft) written() *part {
+	if d.label.isSupplemented() {
+		return &d.label.supplement
+	}
+	return &d.label.part
 }
 
 type segmentUse struct {
@@ -112,16 +122,22 @@ func ascending(listings []listing) int {
 // splice returns a table's index with new pages in it, and counts them in and the old ones out.
 func (g *pageLog) splice(t *table, listings []listing) *node {
 	for i := range listings {
-		l := listings[i].label()
-		g.count(l.segment, int64(l.bytes))
+		listings[i].label().weigh(1, g.count)
 	}
 	return t.index.Load().splice(listings, func(old slot) {
 		t.cache.leave(old)
 		_, l := old.read()
-		if l.address != (address{}) {
-			g.count(l.segment, -int64(l.bytes))
-		}
+		l.weigh(-1, g.count)
 	})
+}
+
+// weigh tells count of the bytes of each part, with a sign.
+func (a address) weigh(sign int64, count func(fileNumber, int64)) {
+	for _, p := range [...]part{a.part, a.supplement} {
+		if p.bytes != 0 {
+			count(p.segment, sign*int64(p.bytes))
+		}
+	}
 }
 
 func (g *pageLog) count(segment fileNumber, liveBytes int64) {
@@ -132,16 +148,28 @@ func (g *pageLog) count(segment fileNumber, liveBytes int64) {
 // draft adds a page. The drafts between two
 // calls of publish are of one table, ascend, and together cover the spans of whole old pages.
 func (g *pageLog) draft(lower, upper string, l label, warm bool, p page) {
-	l.bytes = uint32(len(p) + checksumBytes)
-	isLoose := wholeBlocks(int64(l.bytes))-int64(l.bytes) > int64(l.bytes)/paddingFraction
-	if isLoose {
-		l.offset = uint32(len(g.loose))
-		g.loose = appendChecksum(append(g.loose, p...), len(g.loose))
+	g.add(draft{lower: lower, upper: upper, label: l, warm: warm}, string(p))
+}
+
+// draftSupplement is draft for a page that stays where it is.
+func (g *pageLog) draftSupplement(old *oldPage, l label, changes supplement) {
+	l.supplement.bytes = uint32(len(changes) + checksumBytes)
+	g.add(draft{lower: old.lower, upper: old.upper, label: l, warm: old.warm, kept: old.page}, string(changes))
+}
+
+func (g *pageLog) add(d draft, data string) {
+	bytes := int64(len(data) + checksumBytes)
+	d.isLoose = wholeBlocks(bytes)-bytes > bytes/paddingFraction
+	if d.isLoose {
+		*d.written() = part{offset: uint32(len(g.loose)), bytes: uint32(bytes)}
+		g.loose = appendChecksum(append(g.loose, data...), len(g.loose))
 	} else {
-		l.offset = uint32(len(g.unwritten))
-		g.unwritten = padded(appendChecksum(append(g.unwritten, p...), len(g.unwritten)))
+		*d.written() = part{offset: uint32(len(g.unwritten)), bytes: uint32(bytes)}
+		g.unwritten = padded(appendChecksum(append(g.unwritten, data...), len(g.unwritten)))
 	}
-	g.drafts = append(g.drafts, draft{g.arena.Copy(lower), g.arena.Copy(upper), l, warm, isLoose})
+	d.lower = g.arena.Copy(d.lower)
+	d.upper = g.arena.Copy(d.upper)
+	g.drafts = append(g.drafts, d)
 }
 
 func padded(data []byte) []byte {
@@ -152,10 +180,11 @@ func padded(data []byte) []byte {
 func (g *pageLog) arrange() {
 	for i := range g.drafts {
 		d := &g.drafts[i]
-		d.label.segment = g.number
-		d.label.offset += uint32(g.offset)
+		p := d.written()
+		p.segment = g.number
+		p.offset += uint32(g.offset)
 		if d.isLoose {
-			d.label.offset += uint32(len(g.unwritten))
+			p.offset += uint32(len(g.unwritten))
 		}
 	}
 	// No block is written twice, because somebody may be reading it.
@@ -184,7 +213,8 @@ func (g *pageLog) publish(t *table, olds []oldPage) error {
 	for i, d := range g.drafts {
 		if t.favoured || d.warm {
 			listings[i].cached = new(text.Atomic)
-			listings[i].cached.Store(0, g.unwritten[int64(d.label.offset)-g.offset:][:d.label.bytes-checksumBytes])
+			p := d.written()
+			listings[i].cached.Store(0, text.Bytes(string(d.kept)), g.unwritten[int64(p.offset)-g.offset:][:p.bytes-checksumBytes])
 		}
 	}
 	g.install(t, listings, olds)
@@ -311,7 +341,7 @@ func (g *pageLog) clean() error {
 			return err
 		}
 		for len(listings) > 0 && err == nil {
-			listings, err = g.move(listings)
+			listings, err = g.move(victim.contents.file, listings)
 		}
 		if err != nil {
 			return err
@@ -353,14 +383,18 @@ func (g *pageLog) victim() *segmentUse {
 	return nil
 }
 
-// move rewrites a step's worth of the listed pages that are still current, and returns the other listings.
-func (g *pageLog) move(listings []listing) ([]listing, error) {
+// move rewrites a step's worth of the listed pages that still have a part in a segment, and returns the other listings.
+func (g *pageLog) move(from fileNumber, listings []listing) ([]listing, error) {
 	t := &g.store.tables[listings[0].table]
 	var next step
 	for left := ascending(listings[:min(len(listings), 4*stepPages)]); left > 0 && !next.isFull(); left-- {
 		at := t.find(listings[0].lower)
 		_, current := at.read()
-		if current.address == listings[0].label().address {
+		switch listed := listings[0].label().newest(); {
+		case listed != current.part && listed != current.supplement:
+		case current.segment != from && isWorthSupplementing(current, at.delta()):
+			next.addKept(at, listings[0].lower)
+		default:
 			next.add(at)
 		}
 		listings = listings[1:]

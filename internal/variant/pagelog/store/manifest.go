@@ -23,7 +23,7 @@ const (
 // anything wrong with one is damage; and whatever it does not list is ignored.
 type manifest struct {
 	filterKey keyed.Key
-	// lazy says that passes fill the journals. Otherwise those have every checkpoint whole, and the two marks are the same.
+	// lazy says that passes fill the journals. Only then may pages have supplements. Otherwise the journals have every checkpoint whole, and the two marks are the same.
 	lazy bool
 	// The files lack nothing up to the checkpoint oldest, and hold nothing from after newest.
 	oldest, newest uint64
@@ -42,7 +42,9 @@ type extent struct {
 	includes position
 }
 
-func (e extent) address() address { return address{e.file, uint32(e.start), uint32(e.end - e.start)} }
+func (e extent) address() address {
+	return address{part: part{e.file, uint32(e.start), uint32(e.end - e.start)}}
+}
 
 func (m *manifest) write(disk Disk) error {
 	format := eagerFormat

@@ -178,13 +178,39 @@ func appendKey(dst []byte, previous, key string) []byte {
 	return append(append(dst, byte(echo), key[shared]), rest...)
 }
 
-// address is where some sealed bytes lie in the log. No address is used twice while a store is open.
-type address struct {
+// part is where some sealed bytes lie in the log. No place is used twice while a store is open.
+type part struct {
 	segment       fileNumber
 	offset, bytes uint32
 }
 
-func (a address) position() uint64 { return uint64(a.segment)<<32 | uint64(a.offset) }
+func (p part) position() uint64 { return uint64(p.segment)<<32 | uint64(p.offset) }
+
+func (p part) appendTo(dst []byte) []byte {
+	dst = binary.LittleEndian.AppendUint32(dst, uint32(p.segment))
+	dst = binary.LittleEndian.AppendUint32(dst, p.offset)
+	return text.AppendUint(dst, uint64(p.bytes))
+}
+
+func takeWord(fields *text.Fields) uint32 {
+	return binary.LittleEndian.Uint32(text.Bytes(fields.Take(4)))
+}
+
+// address is where a page lies, and its supplement if it has one.
+type address struct {
+	part
+	supplement part
+}
+
+func (a address) isSupplemented() bool { return a.supplement.bytes != 0 }
+
+// newest returns the part that was written last. Its segment lists the page.
+func (a address) newest() part {
+	if a.isSupplemented() {
+		return a.supplement
+	}
+	return a.part
+}
 
 // label is what the index keeps of a page, under the page's upper bound.
 type label struct {
@@ -193,20 +219,31 @@ type label struct {
 	// hashed counts the keys in the filter, of which some may have been deleted since.
 	hashed int
 	filter filter
+	// supplemented has the keys of the supplement, of which so many are deletions.
+	supplemented filter
+	deletions    int
 }
 
 func (l *label) appendTo(dst []byte) []byte {
-	dst = binary.LittleEndian.AppendUint32(dst, uint32(l.segment))
-	dst = binary.LittleEndian.AppendUint32(dst, l.offset)
-	dst = text.AppendUint(dst, uint64(l.bytes))
+	if l.isSupplemented() {
+		dst = l.supplement.appendTo(binary.LittleEndian.AppendUint32(dst, supplementMark))
+		dst = text.AppendString(text.AppendUint(dst, uint64(l.deletions)), string(l.supplemented))
+	}
+	dst = l.part.appendTo(dst)
 	dst = text.AppendUint(dst, uint64(l.records))
 	dst = text.AppendUint(dst, uint64(l.hashed))
 	return append(dst, l.filter...)
 }
 
 func readLabel(fields text.Fields) (l label) {
-	l.segment = fileNumber(binary.LittleEndian.Uint32(text.Bytes(fields.Take(4))))
-	l.offset = binary.LittleEndian.Uint32(text.Bytes(fields.Take(4)))
+	l.segment = fileNumber(takeWord(&fields))
+	if l.segment == supplementMark {
+		l.supplement = part{fileNumber(takeWord(&fields)), takeWord(&fields), uint32(fields.Uint())}
+		l.deletions = int(fields.Uint())
+		l.supplemented = filter(fields.Text())
+		l.segment = fileNumber(takeWord(&fields))
+	}
+	l.offset = takeWord(&fields)
 	l.bytes = uint32(fields.Uint())
 	l.records = int(fields.Uint())
 	l.hashed = int(fields.Uint())

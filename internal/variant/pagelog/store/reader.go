@@ -48,7 +48,7 @@ func (r *Reader) Get(key string) string {
 	t := &r.store.tables[key[0]]
 	for r.Err == nil {
 		at := t.find(key)
-		value, a := r.lookBeside(at, key)
+		value, a, _ := r.lookBeside(at, key)
 		if a == (address{}) {
 			return value
 		}
@@ -62,31 +62,46 @@ func (r *Reader) Get(key string) string {
 			p = r.wait(t, []address{a})[0]
 		}
 		if p != "" {
-			return r.lookIn(p, key)
+			value, _ = r.lookIn(p, a, key)
+			return value
 		}
 	}
 	return ""
 }
 
-// lookBeside returns a record's value if the index can tell, and otherwise the address of its page.
-func (r *Reader) lookBeside(at slot, key string) (string, address) {
+// lookBeside returns a record's value if the index can tell. Otherwise it returns the address of its page, and whether its supplement may have it.
+func (r *Reader) lookBeside(at slot, key string) (value string, a address, isSupplemented bool) {
 	change, changed := at.delta().get(r.store.mixer, key)
 	if changed {
-		return change.Value, address{}
+		return change.Value, address{}, false
 	}
 	_, l := at.read()
-	if l.records == 0 || l.filter != "" && !l.filter.passes(r.hasher.Sum(key)) {
-		return "", address{}
+	if l.records == 0 {
+		return "", address{}, false
 	}
-	return "", l.address
+	if l.filter == "" && l.supplemented == "" {
+		return "", l.address, false
+	}
+	hash := r.hasher.Sum(key)
+	isSupplemented = l.supplemented != "" && l.supplemented.passes(hash)
+	if !isSupplemented && l.filter != "" && !l.filter.passes(hash) {
+		return "", address{}, false
+	}
+	return "", l.address, isSupplemented
 }
 
-func (r *Reader) lookIn(p page, key string) string {
+// lookIn searches what was read from an address, and says whether the value points into that.
+func (r *Reader) lookIn(read page, a address, key string) (value string, isBorrowed bool) {
+	p, later := a.split(read)
+	change, changed := later.get(key)
+	if changed {
+		return change.Value, true
+	}
 	r.cursor.open(p, key)
 	if text.Of(r.cursor.key) != key {
-		return ""
+		return "", false
 	}
-	return r.cursor.value(r.cursor.stored, r.values)
+	return r.cursor.value(r.cursor.stored, r.values), r.cursor.pattern == ""
 }
 
 // Scan yields the records from start up to but not including end, which lie in one table, and returns false if it stopped
@@ -144,7 +159,8 @@ func (s *pageScan) run(start string, yield shelf.Yield, pass func(key string) bo
 				continue
 			}
 		}
-		more := s.merge(p, at.delta(), start, yield, pass)
+		p, later := l.split(p)
+		more := s.merge(p, later.from(start), at.delta(), start, yield, pass)
 		if !more {
 			return false
 		}
@@ -153,18 +169,28 @@ func (s *pageScan) run(start string, yield shelf.Yield, pass func(key string) bo
 	return s.Err == nil
 }
 
-// merge yields the records of one page as its delta amends them.
-func (s *pageScan) merge(p page, changes delta, start string, yield shelf.Yield, pass func(key string) bool) bool {
+// merge yields the records of one page as its supplement and its delta amend them.
+func (s *pageScan) merge(p page, later supplement, changes delta, start string, yield shelf.Yield, pass func(key string) bool) bool {
 	c := &s.cursor
 	c.open(p, start)
 	if s.expected > 1 {
 		text.Prefetch(string(c.rest))
 	}
 	i, _ := changes.search(0, start)
-	for ; ; i++ {
+	for {
 		change := shelf.Entry{Key: s.end}
 		if i < changes.count() {
 			change = changes.at(i)
+		}
+		switch {
+		case later == "" || later.first().Key > change.Key:
+			i++
+		case later.first().Key == change.Key:
+			i++
+			later = later.rest()
+		default:
+			change = later.first()
+			later = later.rest()
 		}
 		stop := min(change.Key, s.end)
 		for ; len(c.key) > 0 && text.Of(c.key) < stop; c.next() {

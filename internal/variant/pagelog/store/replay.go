@@ -105,7 +105,7 @@ func (s *Store) shareOut(f *replayedFrame, workers int) error {
 	}
 	for _, run := range sortedRuns(f.changes) {
 		s.eachPage(run, func(at slot, _ string, l label, own record.Batch) {
-			if !s.hasFrame(l.address, logEnd, f.end) {
+			if !s.hasFrame(l.newest(), logEnd, f.end) {
 				worker := s.mixer.Number(l.position()) % uint64(workers)
 				f.shares[worker] = append(f.shares[worker], piece{at, own})
 			}
@@ -116,9 +116,9 @@ func (s *Store) shareOut(f *replayedFrame, workers int) error {
 
 // hasFrame reports whether a page is known to be newer than a frame. If the frame names no place, the page may be so all
 // the same. It then goes back to older values for a while, which does no harm, since the later frames have every change that it has.
-func (s *Store) hasFrame(a address, logEnd, frameEnd position) bool {
+func (s *Store) hasFrame(a part, logEnd, frameEnd position) bool {
 	switch {
-	case a == address{}:
+	case a == part{}:
 		return false
 	case logEnd != position{}:
 		return !position{a.segment, int64(a.offset)}.isBefore(logEnd)

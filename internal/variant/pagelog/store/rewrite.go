@@ -2,6 +2,7 @@ package store
 
 import (
 	"ledgerline/internal/core/record"
+	"ledgerline/internal/variant/pagelog/keyed"
 	"ledgerline/internal/variant/pagelog/shelf"
 	"ledgerline/internal/variant/pagelog/text"
 )
@@ -26,19 +27,31 @@ type oldPage struct {
 	label
 	delta delta
 	page  page
-	warm  bool // it was cached
+	later supplement
+	// isKept says that it only gets a new supplement. It then has its lower bound here, and page is empty unless it was cached.
+	isKept bool
+	lower  string
+	warm   bool // it was cached
 	// loaded, unless nil, is what Load adds to a page that has no delta.
 	loaded record.Batch
 }
 
+func (o *oldPage) allChanges() record.Batch {
+	return record.Merge(o.later.batch(), o.delta.appendSince(nil, ""), o.loaded)
+}
+
 // changes yields them in order.
 func (o *oldPage) changes(yield func(shelf.Entry) bool) {
-	for i := range o.delta.count() {
+	whole := o.loaded
+	if o.later != "" {
+		whole = o.allChanges()
+	}
+	for i := 0; o.later == "" && i < o.delta.count(); i++ {
 		if !yield(o.delta.at(i)) {
 			return
 		}
 	}
-	for change := range o.loaded.All() {
+	for change := range whole.All() {
 		if !yield(entryOf(change)) {
 			return
 		}
@@ -59,7 +72,15 @@ func (s *step) add(at slot) {
 	upper, l := at.read()
 	old := oldPage{slot: at, upper: upper, label: l, delta: at.delta()}
 	s.olds = append(s.olds, old)
-	s.bytes += int(l.bytes) + old.delta.size()
+	s.bytes += int(l.bytes+l.supplement.bytes) + old.delta.size()
+}
+
+// addKept takes a page that is only to get a new supplement.
+func (s *step) addKept(at slot, lower string) {
+	s.add(at)
+	old := &s.olds[len(s.olds)-1]
+	old.isKept = true
+	old.lower = lower
 }
 
 func (s *step) isFull() bool { return len(s.olds) >= stepPages || s.bytes >= stepBytes }
@@ -78,6 +99,7 @@ type rewriter struct {
 	keys     []byte
 	values   text.Arena
 	builders [2 * maxWorkers]pageBuilder
+	hasher   *keyed.Hasher // nil until it is needed
 	// joined are the pages that were joined without having been chosen.
 	joined []oldPage
 }
@@ -112,16 +134,25 @@ func (w *rewriter) read(loan *loan, olds []oldPage) error {
 	var cold []*oldPage
 	for i := range olds {
 		old := &olds[i]
-		old.page = old.slot.peek()
+		old.page, old.later = old.split(old.slot.peek())
 		old.warm = old.page != ""
-		if !old.warm && old.address != (address{}) {
-			addresses = append(addresses, old.address)
+		wanted := old.address
+		if old.isKept {
+			wanted = address{part: old.supplement}
+		}
+		if !old.warm && wanted != (address{}) {
+			addresses = append(addresses, wanted)
 			cold = append(cold, old)
 		}
 	}
 	pages, err := loan.read(addresses)
 	for i, p := range pages {
-		cold[i].page = p
+		old := cold[i]
+		if old.isKept {
+			old.later = supplement(p)
+		} else {
+			old.page, old.later = old.split(p)
+		}
 	}
 	return err
 }
@@ -130,7 +161,11 @@ func (w *rewriter) read(loan *loan, olds []oldPage) error {
 func (w *rewriter) rewriteFirst(loan *loan, olds []oldPage) ([]oldPage, error) {
 	first := &olds[0]
 	olds = olds[1:]
-	if first.delta == "" && first.loaded == nil {
+	if first.isKept {
+		w.draftSupplement(first)
+		return olds, nil
+	}
+	if first.delta == "" && first.loaded == nil && first.later == "" {
 		// It is only being cleaned.
 		w.log.draft(first.page.lower(), first.upper, first.label, first.warm, first.page)
 		return olds, nil
@@ -148,15 +183,19 @@ func (w *rewriter) rewriteFirst(loan *loan, olds []oldPage) ([]oldPage, error) {
 	for w.draftedBytes < sparseBytes && upper != shelf.Top {
 		var next step
 		next.add(w.table.find(upper))
-		if len(olds) > 0 && olds[0].slot == next.olds[0].slot {
+		isChosen := len(olds) > 0 && olds[0].slot == next.olds[0].slot
+		if isChosen {
 			next.olds = olds[:1]
 			olds = olds[1:]
 		} else {
+			w.joined = append(w.joined, next.olds[0])
+		}
+		if !isChosen || next.olds[0].isKept {
+			next.olds[0].isKept = false
 			err := w.read(loan, next.olds)
 			if err != nil {
 				return nil, err
 			}
-			w.joined = append(w.joined, next.olds[0])
 		}
 		w.merge(&w.other, &next.olds[0])
 		upper = next.olds[0].upper
@@ -170,7 +209,7 @@ func (w *rewriter) rewriteFirst(loan *loan, olds []oldPage) ([]oldPage, error) {
 // isWorthRecutting reports whether a page should be cut anew together with such neighbours, so that they fill whole blocks again.
 // That means hashing every key, which so large a delta mostly does anyway. Favoured pages are seldom read from the disk.
 func (w *rewriter) isWorthRecutting(old *oldPage) bool {
-	return !w.table.favoured && old.delta.size() > int(old.bytes)/recutFraction
+	return !w.table.favoured && !old.isKept && old.delta.size()+len(old.later) > int(old.bytes)/recutFraction
 }
 
 // merge adds the records of an old page, with its changes made.

@@ -87,23 +87,23 @@ func (s *segments) release(file *segmentFile) {
 	}
 }
 
-// stretch is one read, of some neighbouring addresses. Those are a row of a loan's order.
+// stretch is one read, of some neighbouring parts. Those are a row of a loan's order.
 type stretch struct {
 	segment     fileNumber
 	start, end  int64
 	first, last int
 }
 
-// join sorts some addresses, and joins those that lie close together.
-func (l *loan) join(addresses []address) {
+// join sorts some parts, and joins those that lie close together.
+func (l *loan) join(parts []part) {
 	l.order = l.order[:0]
-	for i := range addresses {
+	for i := range parts {
 		l.order = append(l.order, i)
 	}
-	slices.SortFunc(l.order, func(i, j int) int { return cmp.Compare(addresses[i].position(), addresses[j].position()) })
+	slices.SortFunc(l.order, func(i, j int) int { return cmp.Compare(parts[i].position(), parts[j].position()) })
 	l.stretches = l.stretches[:0]
 	for position, i := range l.order {
-		a := addresses[i]
+		a := parts[i]
 		next := stretch{a.segment, int64(a.offset), int64(a.offset) + int64(a.bytes), position, position}
 		if position > 0 {
 			last := &l.stretches[len(l.stretches)-1]
@@ -135,8 +135,40 @@ func (s *segments) read(addresses []address) ([]page, error) {
 // read returns the checked contents of each address, from one batch of reads. They are valid until the loan
 // ends. It leaves empty those whose segment has been cleaned away since the index named it.
 func (l *loan) read(addresses []address) ([]page, error) {
+	l.parts = l.parts[:0]
+	for _, a := range addresses {
+		l.parts = append(l.parts, a.part)
+	}
+	for _, a := range addresses {
+		if a.isSupplemented() {
+			l.parts = append(l.parts, a.supplement)
+		}
+	}
+	read, err := l.readParts(l.parts)
+	if err != nil {
+		return nil, err
+	}
+	pages, supplements := read[:len(addresses)], read[len(addresses):]
+	for i, a := range addresses {
+		if a.isSupplemented() {
+			pages[i] = l.concatenate(pages[i], supplements[0])
+			supplements = supplements[1:]
+		}
+	}
+	return pages, nil
+}
+
+// concatenate returns nothing if either is missing.
+func (l *loan) concatenate(first, second page) page {
+	if first == "" || second == "" {
+		return ""
+	}
+	return page(text.Of(append(append(l.memory(len(first) + len(second))[:0], first...), second...)))
+}
+
+func (l *loan) readParts(parts []part) ([]page, error) {
 	s := l.segments
-	l.join(addresses)
+	l.join(parts)
 	batch := l.batch[:0]
 	wanted := l.stretches[:0]
 	for _, next := range l.stretches {
@@ -152,14 +184,14 @@ func (l *loan) read(addresses []address) ([]page, error) {
 	if err != nil {
 		return nil, err
 	}
-	pages := make([]page, len(addresses))
+	pages := make([]page, len(parts))
 	for r, read := range batch {
 		for _, i := range l.order[wanted[r].first : wanted[r].last+1] {
-			start := int(int64(addresses[i].offset) - read.Offset)
-			end := start + int(addresses[i].bytes)
+			start := int(int64(parts[i].offset) - read.Offset)
+			end := start + int(parts[i].bytes)
 			contents, ok := verified(read.Into[start:end])
 			if !ok || end > read.Filled {
-				return nil, corrupt(addresses[i].segment.name(segmentSuffix), "is short or has a wrong checksum")
+				return nil, corrupt(parts[i].segment.name(segmentSuffix), "is short or has a wrong checksum")
 			}
 			pages[i] = page(text.Of(contents))
 		}
@@ -175,6 +207,7 @@ type loan struct {
 	spare    []byte
 
 	// These are room for one batch.
+	parts     []part
 	order     []int
 	stretches []stretch
 	batch     []variant.Read

@@ -4,7 +4,7 @@
 // filter for each, so a record costs one read and an absent one none. A checkpoint's changes wait in the
 // index, in a delta beside each page that they touch. A pass appends to a journal those that last some
 // seconds, until when the host's kept checkpoints are their only log. A lap goes round the keys, and appends a new page
-// for each that has a delta. A segment of the log in which few pages are still current is cleaned, by appending those again.
+// for each that has a delta, or a supplement if that is small. A segment of the log in which few pages are still current is cleaned, by appending those again.
 package store
 
 import (
@@ -284,7 +284,7 @@ func isBloated(upper string, l label, changes delta) bool {
 // isHollow reports whether a page is mostly deleted. One of large records has too few for spareDeletions, and any number of those
 // could lie in a row. The last page makes no row, and is all that a small, busy table has.
 func isHollow(upper string, l label, changes delta) bool {
-	deletions := changes.deletions()
+	deletions := l.deletions + changes.deletions()
 	return deletions > l.records/2+spareDeletions || upper != shelf.Top && deletions >= max(l.records, 1)
 }
 

@@ -37,7 +37,7 @@ func (p lapPlace) isBefore(other lapPlace) bool {
 
 func (p lapPlace) oneLapOn() lapPlace { return lapPlace{p.number + 1, p.table, strings.Clone(p.from)} }
 
-// lap goes round and round the keys, and rewrites each page that has a delta, or else carries a light delta over to the open journal.
+// lap goes round and round the keys, and rewrites each page that has a delta, or else gives it a supplement or carries its delta over to the open journal.
 // A journal can be dropped once the lap has gone round since it was closed. The lap keeps pace with the journals, and the more briskly
 // the fuller they or the deltas are. So the disk sees a steady load, and each page has gathered as many changes as memory allows.
 type lap struct {
@@ -138,6 +138,9 @@ func (s *Store) heavyFor(bytes int64) (heavy int) {
 	var bytesByWeight [wholeWeight / lightFraction]int64
 	deltas := 0
 	for i := range s.tables {
+		if s.takesSupplements(&s.tables[i]) {
+			continue
+		}
 		s.tables[i].index.Load().each("", func(at slot) bool {
 			if !at.cell().IsSet() {
 				return true
@@ -175,11 +178,13 @@ func (s *Store) advance(mayCarry bool) error {
 	t.index.Load().each(l.from, func(at slot) bool {
 		upper, passed := at.read()
 		l.from = upper
-		l.owedBytes = max(l.owedBytes-float64(passed.bytes), -stepBytes)
+		l.owedBytes = max(l.owedBytes-float64(passed.bytes+passed.supplement.bytes), -stepBytes)
 		deltaBytes := int64(at.delta().size())
 		switch {
 		case deltaBytes == 0:
-		case mayCarry && weightOf(deltaBytes, passed) < l.heavy && deltaBytes <= l.carryBytes:
+		case s.takesSupplements(t) && isWorthSupplementing(passed, at.delta()):
+			next.addKept(at, t.index.Load().lowerOf(at.delta().at(0).Key))
+		case mayCarry && !s.takesSupplements(t) && weightOf(deltaBytes, passed) < l.heavy && deltaBytes <= l.carryBytes:
 			l.carryBytes -= deltaBytes
 			light = append(light, at)
 		default:
