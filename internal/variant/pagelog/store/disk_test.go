@@ -18,7 +18,8 @@ type memoryDisk struct {
 	mu             sync.Mutex
 	names, durable map[string]*memoryFile
 	// changing, unless nil, is called with the lock held before each change.
-	changing func()
+	changing     func()
+	writtenBytes int64
 	// pressed has what Press was last given.
 	pressed atomic.Value
 }
@@ -114,7 +115,10 @@ func (d *memoryDisk) Sync() error { return d.change(func() { d.durable = maps.Cl
 func (d *memoryDisk) Press(share float64) { d.pressed.Store(share) }
 
 func (f *memoryFile) Write(p []byte) (int, error) {
-	return len(p), f.disk.change(func() { f.data = append(f.data, p...) })
+	return len(p), f.disk.change(func() {
+		f.data = append(f.data, p...)
+		f.disk.writtenBytes += int64(len(p))
+	})
 }
 
 func (f *memoryFile) Sync() error { return f.disk.change(func() { f.syncedBytes = len(f.data) }) }

@@ -6,27 +6,29 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/klauspost/compress/s2"
+
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant/pagelog/text"
 )
 
 // journal is a file of changes that may not be in pages yet. A frame is its length in four bytes with their checksum, and then
-// some changes with theirs. A change is the length of its key, that of its value plus one or 0 for a deletion, and then
-// both as differences from the change before it in the frame. What follows the listed frames may be left from an older journal.
+// its contents with theirs. What follows the listed frames may be left from an older journal.
 //
-// In a lazy store a frame begins with a zero, which is no key's length, and the place that the log of pages had reached.
-// Every page from there on has the frame's changes, or later ones that may be in no journal.
+// In an eager store the contents are changes: the length of the key, that of the value plus one or 0 for a deletion, and then
+// both as differences from the change before. In a lazy store they are a zero, which is no key's length, the place that the log of pages
+// had reached, and a batch compressed with S2. Every page from that place on has these changes, or later ones that may be in no journal.
 type journal struct {
 	number fileNumber
 	file   Appender
 	// It has so many bytes, of which syncedBytes are durable.
 	bytes, syncedBytes int64
-	frame              []byte
+	frame, compressed  []byte
 }
 
 const (
 	frameHeaderBytes = 4 + checksumBytes
-	// A frame ends once it has frameBytes, which bounds the memory that writing and replaying take.
+	// A frame holds about frameBytes, which bounds the memory that writing and replaying take.
 	frameBytes = 512 << 10
 	// So much of a key and of a value is compared with the one before. The names and digests that follow seldom agree.
 	comparedKeyBytes   = 16
@@ -37,15 +39,10 @@ const (
 func (j *journal) append(batch record.Batch, logEnd position) error {
 	for len(batch) > 0 {
 		j.frame = append(j.frame[:0], make([]byte, frameHeaderBytes)...)
-		if logEnd != (position{}) {
-			j.frame = text.AppendInt(text.AppendUint(append(j.frame, 0), uint64(logEnd.file)), logEnd.offset)
-		}
-		var last record.Change
-		for len(batch) > 0 && len(j.frame) < frameBytes {
-			change, rest, _ := batch.Next()
-			j.frame = appendChange(j.frame, change, last)
-			last = change
-			batch = rest
+		if logEnd == (position{}) {
+			batch = j.addDifferences(batch)
+		} else {
+			batch = j.addCompressed(batch, logEnd)
 		}
 		appendChecksum(binary.LittleEndian.AppendUint32(j.frame[:0], uint32(len(j.frame)-frameHeaderBytes)), 0)
 		j.frame = appendChecksum(j.frame, frameHeaderBytes)
@@ -56,6 +53,31 @@ func (j *journal) append(batch record.Batch, logEnd position) error {
 		j.bytes += int64(len(j.frame))
 	}
 	return nil
+}
+
+// addDifferences and addCompressed fill the frame, and return the changes that are left.
+func (j *journal) addDifferences(batch record.Batch) record.Batch {
+	var last record.Change
+	for len(batch) > 0 && len(j.frame) < frameBytes {
+		change, rest, _ := batch.Next()
+		j.frame = appendChange(j.frame, change, last)
+		last = change
+		batch = rest
+	}
+	return batch
+}
+
+func (j *journal) addCompressed(batch record.Batch, logEnd position) record.Batch {
+	taken := len(batch)
+	if taken > 2*frameBytes {
+		for taken = 0; taken < frameBytes; {
+			taken += len(firstChange(batch[taken:]))
+		}
+	}
+	j.compressed = s2.Encode(j.compressed[:cap(j.compressed)], batch[:taken])
+	j.frame = text.AppendInt(text.AppendUint(append(j.frame, 0), uint64(logEnd.file)), logEnd.offset)
+	j.frame = append(j.frame, j.compressed...)
+	return batch[taken:]
 }
 
 func appendChange(dst []byte, change, last record.Change) []byte {
@@ -101,13 +123,15 @@ func takeDifference(fields *text.Fields, length uint64, last []byte, most int) [
 	return append(last[:compared], fields.Take(length-compared)...)
 }
 
-// takeLogEnd returns the place that a frame names, or the zero position.
-func takeLogEnd(frame *text.Fields) position {
-	if (*frame)[0] != 0 {
-		return position{}
+// decodeFrame returns a frame's changes, and the place that it names or else the zero position.
+func decodeFrame(room record.Batch, contents text.Fields) (changes record.Batch, logEnd position, err error) {
+	if contents[0] != 0 {
+		return appendChangesIn(room[:0], contents), position{}, nil
 	}
-	frame.Byte()
-	return position{fileNumber(frame.Uint()), frame.Int()}
+	contents.Byte()
+	logEnd = position{fileNumber(contents.Uint()), contents.Int()}
+	changes, err = s2.Decode(room[:cap(room)], text.Bytes(string(contents)))
+	return changes, logEnd, err
 }
 
 func appendChangesIn(changes record.Batch, frame text.Fields) record.Batch {

@@ -336,21 +336,24 @@ func (g *pageLog) tidy() error {
 // clean empties the most wasteful segments until the log is within its bounds. The next seal removes them.
 func (g *pageLog) clean() error {
 	for victim := g.victim(); victim != nil; victim = g.victim() {
-		listings, err := g.readContents(victim.contents)
+		err := g.empty(victim)
 		if err != nil {
 			return err
-		}
-		for len(listings) > 0 && err == nil {
-			listings, err = g.move(victim.contents.file, listings)
-		}
-		if err != nil {
-			return err
-		}
-		if victim.liveBytes > 0 {
-			return corrupt(victim.contents.file.name(segmentSuffix), "does not list its pages")
 		}
 	}
 	return nil
+}
+
+// empty moves every current page and supplement out of a sealed segment.
+func (g *pageLog) empty(victim *segmentUse) error {
+	listings, err := g.readContents(victim.contents)
+	for len(listings) > 0 && err == nil {
+		listings, err = g.move(victim.contents.file, listings)
+	}
+	if err == nil && victim.liveBytes > 0 {
+		return corrupt(victim.contents.file.name(segmentSuffix), "does not list its pages")
+	}
+	return err
 }
 
 // victim returns the sealed segment that should be cleaned next, or nil.
@@ -392,8 +395,8 @@ func (g *pageLog) move(from fileNumber, listings []listing) ([]listing, error) {
 		_, current := at.read()
 		switch listed := listings[0].label().newest(); {
 		case listed != current.part && listed != current.supplement:
-		case current.segment != from && isWorthSupplementing(current, at.delta()):
-			next.addKept(at, listings[0].lower)
+		case current.segment != from:
+			next.addToSupplement(at, listings[0].lower)
 		default:
 			next.add(at)
 		}

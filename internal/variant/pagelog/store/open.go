@@ -39,6 +39,9 @@ const (
 	slackShare   = 4
 )
 
+// replayableBytes are the journals that Open replays in a few seconds. Beyond four cores, reading them sets the pace.
+func replayableBytes() int64 { return int64(min(workers(), 4)) * 768 << 20 }
+
 // preloadBytes is the most that Open reads into the favoured cache. A file has two records, so it comes to 1.3 bytes a file.
 func (s *Store) preloadBytes() int64 {
 	var records int64
@@ -110,7 +113,7 @@ func newStore(options Options, m manifest) *Store {
 		filterKey:       m.filterKey,
 		segments:        segments{reader: options.Reader, open: map[fileNumber]*segmentFile{}},
 		maxDeltaBytes:   options.MemoryBytes / deltaShare,
-		maxJournalBytes: options.MemoryBytes / journalShare,
+		maxJournalBytes: min(options.MemoryBytes/journalShare, replayableBytes()),
 		replayed:        len(m.journals) > 0,
 		standing:        m,
 		applied:         m.oldest,

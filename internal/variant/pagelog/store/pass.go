@@ -49,9 +49,9 @@ type pass struct {
 	from  string
 	// savedBytes are behind it, of about wholeBytes.
 	savedBytes, wholeBytes int64
-	began                  time.Time
-	// head is how much of its period had gone when it began.
-	head float64
+	// head is how much of its period had gone when it began. These two change under mu too.
+	head  float64
+	began time.Time
 }
 
 func (s *Store) isPassing() bool { return s.pass.table < len(s.tables) }

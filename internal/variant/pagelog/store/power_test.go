@@ -272,7 +272,9 @@ func TestAnIdleStoreMovesItsMarksInTwoPeriods(t *testing.T) {
 	must(t, s.Apply(1, put("e1", "alone")))
 	for range 2 {
 		s.logMu.Lock()
+		s.mu.Lock()
 		s.pass.began = s.pass.began.Add(-passPeriod)
+		s.mu.Unlock()
 		s.logMu.Unlock()
 		settle(t, s)
 	}

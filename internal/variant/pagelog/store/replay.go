@@ -97,9 +97,11 @@ func (s *Store) shareOut(f *replayedFrame, workers int) error {
 	if !ok {
 		return corrupt(f.end.file.name(journalSuffix), "has a wrong checksum")
 	}
-	fields := text.Fields(text.Of(contents))
-	logEnd := takeLogEnd(&fields)
-	f.changes = appendChangesIn(f.changes[:0], fields)
+	changes, logEnd, err := decodeFrame(f.changes, text.Fields(text.Of(contents)))
+	if err != nil {
+		return corrupt(f.end.file.name(journalSuffix), "cannot be decompressed")
+	}
+	f.changes = changes
 	for i := range workers {
 		f.shares[i] = f.shares[i][:0]
 	}

@@ -75,11 +75,11 @@ func (s *step) add(at slot) {
 	s.bytes += int(l.bytes+l.supplement.bytes) + old.delta.size()
 }
 
-// addKept takes a page that is only to get a new supplement.
-func (s *step) addKept(at slot, lower string) {
+// addToSupplement takes a page that will only get a new supplement, if that is worth it.
+func (s *step) addToSupplement(at slot, lower string) {
 	s.add(at)
 	old := &s.olds[len(s.olds)-1]
-	old.isKept = true
+	old.isKept = isWorthSupplementing(old.label, old.delta)
 	old.lower = lower
 }
 

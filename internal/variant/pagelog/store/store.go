@@ -23,6 +23,10 @@ import (
 )
 
 const (
+	// caughtUpPause is more than the host takes to read and check a kept checkpoint, and less than it leaves between two new ones.
+	caughtUpPause = 150 * time.Millisecond
+	// pressingShare of the bounds on deltas and journals is more than a lap that keeps its pace lets them reach.
+	pressingShare = 0.85
 	// A page does not wait for the lap once its delta is twice its size and spareDeltaBytes, which every further change would copy.
 	spareDeltaBytes = 4 << 10
 	// Nor once it has more deletions than half its records and spareDeletions, which every scan would pass over.
@@ -54,8 +58,10 @@ type Store struct {
 
 	// replayed says that a journal from before Open may remain.
 	replayed bool
-	// applies counts the calls of Apply.
-	applies uint64
+	// applies counts the calls of Apply, of which the last ended at appliedAt.
+	applies     uint64
+	appliedAt   time.Time
+	hasCaughtUp bool
 
 	// logMu is held through one step of writing, and guards the fields below. It is taken before mu.
 	logMu    sync.Mutex
@@ -85,6 +91,8 @@ type Store struct {
 	// applied is the last checkpoint, and periodBytes the size of those since the last pass began.
 	applied     uint64
 	periodBytes int64
+	// lastFullness is what tend last found.
+	lastFullness float64
 	// queued are the checkpoints that the journal lacks, unless the store is lazy.
 	queued []record.Batch
 	lazy   bool
@@ -136,11 +144,23 @@ func (s *Store) apply(checkpoint uint64, changes record.Batch) error {
 		s.queued = append(s.queued, changes)
 		s.deltaBytes.Add(int64(len(changes)))
 	}
-	s.hold(changes)
+	s.hold(changes, s.coresForApply())
+	s.appliedAt = time.Now()
 	s.applied = max(s.applied, checkpoint)
 	s.periodBytes += int64(len(changes))
+	s.press()
 	signal(s.workWanted)
 	return nil
+}
+
+// coresForApply returns more than one only while the host catches up after Open, with no pause between two checkpoints.
+// Later all copies apply a checkpoint at the same moment, and would crowd out the work for which clients wait.
+func (s *Store) coresForApply() int {
+	s.hasCaughtUp = s.hasCaughtUp || s.applies > 0 && time.Since(s.appliedAt) > caughtUpPause
+	if s.hasCaughtUp {
+		return 1
+	}
+	return workers()
 }
 
 func (s *Store) waitForRoom() {
@@ -170,7 +190,10 @@ func (s *Store) await() (end func()) {
 	return func() { set(false, 0) }
 }
 
-func (s *Store) press(share float64) {
+// press tells the disk how near the deltas and journals are to their bounds, or how late the pass is. It needs mu.
+func (s *Store) press() {
+	fullness := max(s.lastFullness, s.memoryShare())
+	share := max((fullness-pressingShare)/(1-pressingShare), s.passDue()-1)
 	s.pressMu.Lock()
 	defer s.pressMu.Unlock()
 	if !s.isAwaited {
@@ -249,15 +272,45 @@ func firstKey(changes record.Batch) string {
 	return text.Of(change.Key)
 }
 
-// hold puts a sorted batch into deltas. It needs mu.
-func (s *Store) hold(changes record.Batch) {
-	s.eachPage(changes, func(at slot, upper string, l label, own record.Batch) {
-		s.builder.merge(at.cell(), own)
-		if isBloated(upper, l, at.delta()) {
-			s.bloated = append(s.bloated, strings.Clone(firstKey(own)))
-		}
+// hold puts a sorted batch into deltas, on so many cores. It needs mu.
+func (s *Store) hold(changes record.Batch, cores int) {
+	parts := s.cutBetweenPages(changes, len(changes)/cores)
+	builders := []*deltaBuilder{&s.builder}
+	for range parts[1:] {
+		builders = append(builders, &deltaBuilder{mixer: s.mixer, stamp: s.builder.stamp})
+	}
+	bloated := make([][]string, len(parts))
+	inParallel(len(parts), func(i int) {
+		s.eachPage(parts[i], func(at slot, upper string, l label, own record.Batch) {
+			builders[i].merge(at.cell(), own)
+			if isBloated(upper, l, at.delta()) {
+				bloated[i] = append(bloated[i], strings.Clone(firstKey(own)))
+			}
+		})
 	})
+	for _, b := range builders[1:] {
+		s.builder.addedBytes += b.addedBytes
+		s.builder.heldBytes += b.heldBytes
+	}
+	s.bloated = append(s.bloated, slices.Concat(bloated...)...)
 	s.account(&s.builder)
+}
+
+// cutBetweenPages cuts a sorted batch into parts of about some size, of which no two touch one page.
+func (s *Store) cutBetweenPages(changes record.Batch, partBytes int) (parts []record.Batch) {
+	partBytes = max(partBytes, sharedBytes)
+	for len(changes) > partBytes {
+		rest := changes
+		for len(changes)-len(rest)+len(firstChange(rest)) < partBytes {
+			rest = rest[len(firstChange(rest)):]
+		}
+		key := firstKey(rest)
+		upper, _ := s.tables[key[0]].find(key).read()
+		takeBelow(&rest, upper)
+		parts = append(parts, changes[:len(changes)-len(rest)])
+		changes = rest
+	}
+	return append(parts, changes)
 }
 
 // account counts the memory that a builder has added.

@@ -88,14 +88,15 @@ func (s *Store) tend() (worked bool, err error) {
 		return false, err
 	}
 	s.log.noteJournal()
+	fullness := s.fullness()
 	s.mu.Lock()
 	bloated := s.bloated
 	s.bloated = nil
 	due := s.passDue()
+	s.lastFullness = fullness
+	s.press()
 	s.mu.Unlock()
 
-	fullness := s.fullness()
-	s.press(max((fullness-pressedShare)/(1-pressedShare), due-1))
 	err = s.rewriteAt(bloated)
 	if err != nil {
 		return false, err
@@ -182,9 +183,9 @@ func (s *Store) advance(mayCarry bool) error {
 		deltaBytes := int64(at.delta().size())
 		switch {
 		case deltaBytes == 0:
-		case s.takesSupplements(t) && isWorthSupplementing(passed, at.delta()):
-			next.addKept(at, t.index.Load().lowerOf(at.delta().at(0).Key))
-		case mayCarry && !s.takesSupplements(t) && weightOf(deltaBytes, passed) < l.heavy && deltaBytes <= l.carryBytes:
+		case s.takesSupplements(t):
+			next.addToSupplement(at, t.index.Load().lowerOf(at.delta().at(0).Key))
+		case mayCarry && weightOf(deltaBytes, passed) < l.heavy && deltaBytes <= l.carryBytes:
 			l.carryBytes -= deltaBytes
 			light = append(light, at)
 		default:
