@@ -364,3 +364,69 @@ Each time is from one run. The new price was not measured apart from the leads. 
 A list of each busy file's parents, kept by the serial stage, was weighed. It would have helped neither views nor listings.
 
 What is left: the first scan of a fresh row passes it once in each stage. A lead is checked against all changes since its last use, so a count of many parents under load pays that for each of them, up to the price of passing their keys.
+
+## The disk: kept checkpoints as the log, and supplements
+
+Issue 59 asks a copy to write 90 bytes an operation on `ingest` and 230 on `sweep`. Short runs of a cell had shown 342 and 825. **Both aims are missed.** With 7 GiB a copy writes a quarter of what it did,
+and with 2 GiB under half. This section replaces what is said above of the journal, of a lap's pace and of replaying.
+
+The gate's checkpoints were recorded at a tenth of the scale: 1 and 1.2 million files, and 4.4 and 4.6 million operations, which stand for about 375 s of the rated load and not the ten minutes asked for.
+They were fed to a standby whose memory and fixed bounds were a tenth too, and which finished all due work after each. The figures are bytes an operation, counted as they were written, from one run each.
+The checkpoints held 139 and 211 bytes an operation. Nothing left the trash, so the stores grew about threefold, and **the last sixth of a run is worse than its mean**.
+
+| Mean (last sixth) | `ingest`, 7 GiB | 2 GiB | `sweep`, 7 GiB | 2 GiB |
+|---|---|---|---|---|
+| Before | 672 (857) | 708 (890) | 1,544 (2,038) | 1,611 (2,091) |
+| Passes, and a lap that follows memory | 189 (206) | 404 (568) | 443 (587) | 1,029 (1,370) |
+| Supplements too | 177 (175) | 334 (453) | 391 (474) | 702 (805) |
+| S2 in the journal too | 170 (159) | 327 (478) | 382 (483) | 703 (850) |
+| Of that, the journal: before; now | 189; 80 | 188; 71 | 310; 145 | 314; 126 |
+| Now, in the first sixth | 101 | 140 | 185 | 427 |
+
+With 700 MiB, which stands for a store twenty times its deltas, `ingest` went from 1,158 (1,491) to 553 (650).
+
+**The wrong guess** was that the journal was most of the trouble. It is in a run of a minute. Later the lap wrote three to four times as much, since it came every 170 MB whatever the memory.
+
+### The roofline
+
+Of `ingest`'s 139 bytes, 100 outlive a pass, and of `sweep`'s 211, 176. They are mostly names and digests, which S2 brings to 0.79 and 0.81. Writing each once therefore costs 80 and 145,
+and merging each once as much again. So this design cannot go below about 160 and 290 once it merges. It was hoped that retry records would die in memory, but four fifths outlive a pass, and they are 38 of the 100.
+
+### Passes
+
+A change waits in its delta with a **stamp**. Every 15 s or 160 MB a **pass** begins, and journals at an even pace the changes of the period before that are still there. Its end moves the oldest mark. `Apply` writes nothing.
+
+A page can now hold a value that no journal has, so replaying an older frame over it would lose that value. Each frame therefore names the end of the log of pages, and is replayed only over pages before that place.
+For the same reason `Open` writes no page, and no file number is used twice. `TestReplayTellsWhichIsNewerOfAPageAndAFrame` has the case.
+Until the switch to rules 8 the store is **eager**: it journals every checkpoint in the old format, though in the background too.
+
+The lap no longer starts and stops. It rests while the deltas and the journals are under half of their bounds, which are a quarter and a third of `MemoryBytes`, and quickens as they fill.
+Each journal goes when the lap has been round once since it was closed, so they hold one lap where they held two.
+
+### Supplements
+
+With a store six times its deltas, a lap wrote 4 KB for a handful of changes. It now writes only a **supplement** with all that the page lacks, until that has reached half the page or the root of four times the page times the delta.
+A filter tells a lookup whether to read it. The price is a second read for a scan of such a page, and for a lookup of a key in the supplement. That was not measured.
+
+Half as many bytes were hoped for, and the pages' fell by a sixth and a third. Dead supplements lie among live pages, so the cleaner moves as much as before: it is a third of the pages' bytes with 2 GiB, and 42% with 700 MiB.
+Separate segments for supplements should mend that, but the replay and the catalogue rest on one order of all that was written. That was not built.
+
+### Opening
+
+The journals are now 1.8 GB at most with 7 GiB, for 0.55. Opening the store of a tenth took 1.9 to 3.0 s of processor time, for 0.8 to 1.0, on a machine with three times as much work as cores. **Opening at full scale was not timed.**
+The replay is shared among the cores by pages, where it was by tables, and the journals are bounded by 768 MiB for each of up to four cores. `Apply` uses several cores too, until the host first pauses after `Open`. Neither gain was measured by itself.
+
+### What was tried and left
+
+| Trial | Result |
+|---|---|
+| Bearing replaced pages up to `MemoryBytes`, for a quarter of it | `sweep` with 2 GiB wrote 640 for 703, and took 17% more disk. |
+| That, journals up to half of `MemoryBytes`, and a lap that rests until 0.65 | 619, with a fifth more to replay. |
+| zstd at its fastest, for S2 | 0.72 for 0.79 to 0.81, in four times the processor time. |
+
+### The processor
+
+A standby's processor time in those runs fell from 7.7 to 5.9 µs an operation on `ingest` with 7 GiB, and from 12.7 to 6.8 on `sweep`. The machine was overloaded, and the newer figures include the counting by table.
+All of the gain is in the background. `Apply` took 3.8 to 4.2 for 3.4, since larger deltas cost more to copy. Issue 60's 1.5 µs is missed.
+
+Plans, reads and the serial stage are unchanged. In a profile of the gate on `rearrange`, plans were 51% of the machine's time, listings 27% and the serial stage 13%. Prefetching was 14%, and no other function's own time above 4%.
