@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"ledgerline/internal/core/variant"
+	"ledgerline/internal/daemon/background"
 	"ledgerline/internal/daemon/pagecache"
 	"ledgerline/meta"
 )
@@ -31,7 +32,7 @@ func newBench(t *testing.T) *bench {
 	dir := t.TempDir()
 	b.reader = pagecache.New(dir)
 	var err error
-	b.store, err = Open(variant.Options{Dir: dir, MemoryBytes: 256 << 20, Reader: b.reader})
+	b.store, err = Open(variant.Options{Dir: dir, MemoryBytes: 256 << 20, Reader: b.reader, Writer: background.Alone()})
 	b.check(err)
 	b.machine, err = b.store.Start(0, 0)
 	b.check(err)

@@ -286,7 +286,7 @@ func (r *reading) open(c *cursor) {
 		return
 	}
 	if t.file == nil {
-		c.rest = t.blocks[c.block]
+		c.rest = t.recordsIn(c.block)
 		t.warmBlock(c.block)
 		c.block++
 		return

@@ -22,15 +22,22 @@ type Source interface {
 type Disk struct {
 	dir    string
 	reader variant.Reader
+	writer variant.Writer
+	phase  float64
+	// syncFile is a field so that a test can learn what would outlast a power cut.
+	syncFile func(*os.File) error
+	pressure pressure
 	// buffers has a pool for each power of two of pages.
 	buffers [bits.UintSize]sync.Pool
 	// filterRoom is how many more bytes of filters may stay in memory. Only the tables of a tree's oldest run respect it.
+	// The runs in memory borrow from what is left.
 	filterRoom atomic.Int64
 }
 
 // NewDisk returns the disk of a store's folder.
 func NewDisk(options variant.Options, filterBytes int64) *Disk {
-	d := &Disk{dir: options.Dir, reader: options.Reader}
+	d := &Disk{dir: options.Dir, reader: options.Reader, writer: options.Writer, phase: options.Phase, syncFile: (*os.File).Sync}
+	d.pressure.shares = map[*Tree]float64{}
 	d.filterRoom.Store(filterBytes)
 	return d
 }
@@ -69,11 +76,59 @@ func damage(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", variant.ErrCorrupt, fmt.Sprintf(format, arguments...))
 }
 
-// Sync makes a file or a folder durable.
-func Sync(path string) error {
+// Sync makes files or folders durable, in order.
+func (d *Disk) Sync(paths ...string) error {
+	for _, path := range paths {
+		err := d.writer.InTurn(func() error { return d.syncPath(path) })
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *Disk) syncPath(path string) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Sync(), file.Close())
+	return errors.Join(d.syncFile(file), file.Close())
+}
+
+func (d *Disk) syncOpen(file *os.File) error {
+	return d.writer.InTurn(func() error { return d.syncFile(file) })
+}
+
+// PutFile gives a small file durable contents. Its name is durable once its folder is synced.
+func (d *Disk) PutFile(path string, contents []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.writer.WriteAt(file, contents, 0), d.syncOpen(file), file.Close())
+}
+
+// appender is a file that is written from its start to its end. Appending
+// leaves no hole if somebody shortens the file meanwhile, so its size will show that.
+type appender struct {
+	*os.File
+	written int64
+}
+
+func createAppender(path string) (*appender, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return &appender{File: file}, nil
+}
+
+// WriteAt implements variant.Writable.
+func (a *appender) WriteAt(data []byte, offset int64) (int, error) {
+	if offset != a.written {
+		return 0, fmt.Errorf("a write at offset %d of %s, which ends at %d", offset, a.Name(), a.written)
+	}
+	count, err := a.Write(data)
+	a.written += int64(count)
+	return count, err
 }

@@ -65,7 +65,7 @@ func (t *Tree) checkTable(table *table) error {
 		return nil
 	}
 	// Whoever made a copy may not have synced it.
-	err = errors.Join(table.rereadTrailer(path), Sync(path), Sync(t.pathOf("")))
+	err = errors.Join(table.rereadTrailer(path), t.disk.Sync(path, t.pathOf("")))
 	if err == nil {
 		table.lastSound.Store(&found)
 	}

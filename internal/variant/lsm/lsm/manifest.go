@@ -75,11 +75,11 @@ func (t *Tree) save() error {
 
 func (t *Tree) putManifest(contents []byte) error {
 	// The first sync of the folder is for the names of new tables.
-	err := errors.Join(os.WriteFile(t.pathOf(draftName), contents, 0o600), Sync(t.pathOf(draftName)), Sync(t.pathOf("")))
+	err := errors.Join(t.disk.PutFile(t.pathOf(draftName), contents), t.disk.Sync(t.pathOf("")))
 	if err != nil {
 		return err
 	}
-	err = errors.Join(os.Rename(t.pathOf(draftName), t.pathOf(manifestName)), Sync(t.pathOf("")))
+	err = errors.Join(os.Rename(t.pathOf(draftName), t.pathOf(manifestName)), t.disk.Sync(t.pathOf("")))
 	if err != nil {
 		return err
 	}
@@ -110,7 +110,7 @@ func (t *Tree) restore() error {
 		return damage("%s fails its checksum", t.pathOf(manifestName))
 	}
 	// The last process may have been killed between renaming the manifest and syncing that.
-	err = Sync(t.pathOf(""))
+	err = t.disk.Sync(t.pathOf(""))
 	if err != nil {
 		return err
 	}
@@ -118,7 +118,7 @@ func (t *Tree) restore() error {
 	named, err := t.openRuns(layout.Reader{Rest: manifest[4:]})
 	for _, file := range files {
 		if err == nil && !named[file.Name()] {
-			err = os.Remove(t.pathOf(file.Name()))
+			err = t.disk.writer.InTurn(func() error { return os.Remove(t.pathOf(file.Name())) })
 		}
 	}
 	return err
@@ -129,7 +129,7 @@ func (t *Tree) found() error {
 	var seed [8]byte
 	rand.Read(seed[:])
 	t.seed = binary.LittleEndian.Uint64(seed[:])
-	return errors.Join(t.save(), Sync(t.disk.dir))
+	return errors.Join(t.save(), t.disk.Sync(t.disk.dir))
 }
 
 func (t *Tree) openRuns(in layout.Reader) (named map[string]bool, err error) {

@@ -11,31 +11,28 @@ import (
 const (
 	// memoryPercent is high, because another run in memory costs a reader little. A tree that is seldom read has idlePercent instead.
 	memoryPercent, idlePercent = 300, 700
-	// storedPercent is low, because each stored run may cost a listing a read.
-	storedPercent = 80
-	// oldestPercent bounds the space that old values take.
-	oldestPercent = 50
+	// storedPercent makes a merge of eight like runs, so that a byte is written once for each eightfold growth of its run.
+	storedPercent = 640
+	// eagerPercent takes its place where merging costs little, or the runs are too many.
+	eagerPercent = 80
 )
 
 const (
-	// At urgentRuns stored runs no merge rests, and at maxRuns a flush waits.
+	// The oldest run is merged with no fewer than leastRuns in all. Past manyRuns stored runs, merges are eager and speed up.
+	leastRuns = 8
+	manyRuns  = 20
+	// At urgentRuns no merge rests, and at maxRuns a flush waits.
 	urgentRuns = 30
 	maxRuns    = 36
 )
 
-// shape trades the bytes that merges write against the runs that a lookup passes through.
-type shape struct {
-	// A merge that is larger than a flush waits until it has leastRuns inputs. Past manyRuns stored runs, merges speed up.
-	leastRuns, manyRuns int
-}
-
-// shape allows a large tree fewer runs, since there each costs a lookup a wait for memory, and may cost a listing one for the disk.
-func (t *Tree) shape() shape {
+// oldestPercent bounds the space that old values take, which in a small tree matters less than writing it again.
+func oldestPercent(runs []*run) int64 {
 	const largeBytes = 4 << 30
-	if weightOf(t.current.Load().stored()) > largeBytes {
-		return shape{leastRuns: 3, manyRuns: 8}
+	if weightOf(runs) > largeBytes {
+		return 50
 	}
-	return shape{leastRuns: 8, manyRuns: 20}
+	return 100
 }
 
 func weightOf(runs []*run) (weight int64) {
@@ -60,13 +57,24 @@ func due(runs []*run, percent, lastPercent int64) (stretch []*run) {
 	return stretch
 }
 
-// dueOnDisk is due for stored runs. A stretch that is not worth merging yet may begin with one that is.
-func (t *Tree) dueOnDisk(runs []*run, lastPercent int64) []*run {
+// dueOnDisk is due for the stored runs between merges, of which there are so many in all.
+func (t *Tree) dueOnDisk(runs []*run, hasOldest bool, total int) []*run {
+	lastPercent := int64(storedPercent)
+	if hasOldest && len(runs) >= leastRuns {
+		lastPercent = oldestPercent(runs)
+	}
 	stretch := due(runs, storedPercent, lastPercent)
-	if len(stretch) >= t.shape().leastRuns || weightOf(stretch) <= t.options.MemoryBytes {
+	if stretch != nil {
 		return stretch
 	}
-	return t.dueOnDisk(stretch[:len(stretch)-1], storedPercent)
+	if total > manyRuns && len(runs) >= leastRuns {
+		return due(runs, eagerPercent, eagerPercent)
+	}
+	const smallShare = 4
+	for weightOf(runs) > t.options.TableBytes/smallShare {
+		runs = runs[:len(runs)-1]
+	}
+	return due(runs, eagerPercent, eagerPercent)
 }
 
 // mergeTable writes one table of the records that some runs have from a key on. Next is the first key that did not fit, or nil.
@@ -91,15 +99,38 @@ func (t *Tree) mergeTable(runs []*run, from []byte, to target) (written []*table
 	return written, next, err
 }
 
+func (t *Tree) keepTidy() {
+	for {
+		select {
+		case <-t.closing:
+			return
+		case <-t.untidy:
+			t.mergeInMemory()
+		}
+	}
+}
+
+// unclaimed returns the runs up to the first that a merge or a flush has. The caller has the tree's lock.
+func unclaimed(runs []*run) []*run {
+	claimed := slices.IndexFunc(runs, func(r *run) bool { return r.merging })
+	if claimed < 0 {
+		return runs
+	}
+	return runs[:claimed]
+}
+
 func (t *Tree) mergeInMemory() {
 	t.tidying.Lock()
 	defer t.tidying.Unlock()
+	t.mu.Lock()
 	v := t.current.Load()
+	runs := unclaimed(v.runs[:v.inMemory])
+	t.mu.Unlock()
 	percent := int64(idlePercent)
 	if t.isBusy.Load() {
 		percent = memoryPercent
 	}
-	runs := due(v.runs[:v.inMemory], percent, percent)
+	runs = due(runs, percent, percent)
 	if runs == nil {
 		return
 	}
@@ -112,58 +143,14 @@ func (t *Tree) mergeInMemory() {
 	}
 }
 
-// flush turns the runs in memory into one stored run, all at once, since its mark must be true of all of it.
-func (t *Tree) flush() error {
-	t.mu.Lock()
-	for t.merges > 0 && len(t.current.Load().stored()) >= maxRuns {
-		t.merged.Wait()
-	}
-	v := t.current.Load()
-	runs := v.runs[:v.inMemory]
-	to := target{isOldest: len(v.stored()) == 0, pace: t.paceFlush}
-	mark := t.applied
-	err := t.failure
-	t.mu.Unlock()
-
-	var tables []*table
-	for from := []byte{}; from != nil && err == nil; {
-		var written []*table
-		written, from, err = t.mergeTable(runs, from, to)
-		tables = append(tables, written...)
-	}
-	if err != nil {
-		for _, table := range tables {
-			t.detach(table)
-		}
-		return err
-	}
-	t.mu.Lock()
-	if len(runs) > 0 {
-		t.replace(runs, newRuns(tables, nil, false), nil)
-		t.startMerges()
-	}
-	t.flushed = mark
-	t.mu.Unlock()
-	return t.save()
-}
-
 // startMerges starts whatever is due among the stored runs that no merge has. The caller has the tree's lock.
 func (t *Tree) startMerges() {
-	isMerging := func(r *run) bool { return r.merging }
 	for rest := t.current.Load().stored(); len(rest) > 0 && t.failure == nil && !t.isClosing(); {
-		free := rest
-		busy := slices.IndexFunc(rest, isMerging)
-		if busy >= 0 {
-			free = rest[:busy]
-		}
-		var runs []*run
-		switch {
-		case busy >= 0:
-			runs = t.dueOnDisk(free, storedPercent)
-		case len(free) > 1 && t.isWasteful(free):
+		free := unclaimed(rest)
+		hasOldest := len(free) == len(rest)
+		runs := t.dueOnDisk(free, hasOldest, len(t.current.Load().stored()))
+		if hasOldest && len(free) > 1 && t.isWasteful(free) {
 			runs = free
-		default:
-			runs = t.dueOnDisk(free, oldestPercent)
 		}
 		if runs != nil {
 			t.startMerge(runs, len(runs) == len(rest))
@@ -205,6 +192,7 @@ func (m *merge) run() {
 		err = m.step()
 	}
 	t := m.tree
+	t.press()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.fail(err)
@@ -239,16 +227,17 @@ func (m *merge) step() error {
 // remove deletes a table that no manifest names. A disk may stall while it is told of freed blocks, so the file
 // shrinks a step at a time, unless somebody is still reading it. Freeing is paced as a quarter of writing.
 func (m *merge) remove(table *table) error {
-	const stepBytes, share = 2 << 20, 4
+	const stepBytes, share = 1 << 20, 4
+	disk := m.tree.disk
 	path := m.tree.pathOf(tableName(table.number))
 	for size := table.bytes() - stepBytes; size > 0 && table.detached.Load() && !m.tree.isClosing(); size -= stepBytes {
-		err := errors.Join(os.Truncate(path, size), Sync(path))
+		err := disk.writer.InTurn(func() error { return errors.Join(os.Truncate(path, size), disk.syncPath(path)) })
 		if err != nil {
 			return err
 		}
 		m.rest(stepBytes / share)
 	}
-	return os.Remove(path)
+	return disk.writer.InTurn(func() error { return os.Remove(path) })
 }
 
 // untouched returns the next table of the output, if an input has it as it is. That is how a merge resumes after a restart.

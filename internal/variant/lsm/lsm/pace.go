@@ -65,6 +65,7 @@ func (t *Tree) sleep(span time.Duration) {
 
 // paceFlush rests, unless a caller is waiting for a flush.
 func (t *Tree) paceFlush(bytes int) {
+	t.press()
 	if t.awaited.Load() == 0 {
 		t.sleep(t.flushBudget.spend(bytes, max(leastFlushRate, flushFactor*t.intake.rate())))
 	}
@@ -73,21 +74,20 @@ func (t *Tree) paceFlush(bytes int) {
 // rest keeps all the merges of a tree to one rate, which rises with the number of runs, unless flushes may soon have to wait for them.
 func (m *merge) rest(bytes int) {
 	t := m.tree
+	t.press()
 	stored := t.current.Load().stored()
 	if len(stored) >= urgentRuns {
 		return
 	}
-	haste := max(1, 1+float64(len(stored)-t.shape().manyRuns)/2)
+	haste := max(1, 1+float64(len(stored)-manyRuns)/2)
 	if m.isBehind(stored) {
 		haste = max(haste, behindFactor)
 	}
 	t.sleep(t.mergeBudget.spend(bytes, haste*max(leastMergeRate, t.intake.rate())))
 }
 
-// isBehind reports whether the newer runs come to more than the next merge's flushes and a share of this one.
+// isBehind reports whether the newer runs come to more than this merge's own.
 func (m *merge) isBehind(stored []*run) bool {
-	const share = 4
-	allowed := int64(m.tree.shape().leastRuns)*m.tree.options.MemoryBytes + (weightOf(m.output)+weightOf(m.inputs))/share
 	var newer int64
 	for _, r := range stored {
 		if slices.Contains(m.output, r) || slices.Contains(m.inputs, r) {
@@ -95,5 +95,5 @@ func (m *merge) isBehind(stored []*run) bool {
 		}
 		newer += r.weight
 	}
-	return newer > allowed
+	return newer > weightOf(m.output)+weightOf(m.inputs)
 }

@@ -29,7 +29,8 @@ type table struct {
 	records, deletions, filterBits int
 
 	// A table in memory has the records of its blocks, which come to blockBytes, and any other has a file.
-	blocks     [][]byte
+	blocks     []extent
+	slabs      [][]byte
 	blockBytes int64
 	file       variant.File
 	// lastSound describes the file as it was when it was last known to be sound.
@@ -113,9 +114,17 @@ func (t *table) blockOf(key []byte) int {
 	return t.search(key, low, high)
 }
 
+// extent is where a block in memory lies.
+type extent struct{ slab, from, to uint32 }
+
+func (t *table) recordsIn(block int) []byte {
+	at := t.blocks[block]
+	return t.slabs[at.slab][at.from:at.to:at.to]
+}
+
 // warmBlock asks for the front of a block in memory.
 func (t *table) warmBlock(block int) {
-	records := t.blocks[block]
+	records := t.recordsIn(block)
 	warm.List(records[:min(len(records), memoryBlockBytes)])
 }
 

@@ -1,7 +1,7 @@
 // Package lsm is a log-structured merge tree that is written a sorted batch at a time.
 //
 // A tree is a stack of sorted runs. Each checkpoint becomes a run in memory, a flush merges those into one on the
-// disk, and runs of like size are merged in the background. It has no log, since the host's journal is one.
+// disk, and runs of like size are merged in the background. It has no log, since the host's checkpoints are one.
 //
 // Every table's index and filter stay in memory. So a lookup reads one page, and a scan of a family reads only the runs that have some of it.
 package lsm
@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// flushAfter is the longest that a checkpoint stays in memory only.
-	flushAfter = 15 * time.Second
+	// flushPeriod is the usual time between flushes. A longer one would lengthen the replay after a crash.
+	flushPeriod = 25 * time.Second
 	// leastIngest is the smallest load that is worth a file of its own.
 	leastIngest = 256 << 10
 	// mostSyncing bounds how far loads run ahead of the disk, in tables.
@@ -33,9 +33,9 @@ type Options struct {
 	FilterBits int
 	// HasNodes says that values are worth packing as nodes.
 	HasNodes bool
-	// The runs in memory are flushed at MemoryBytes, and a writer waits at twice that.
-	MemoryBytes int64
-	TableBytes  int64
+	// The runs in memory are flushed at about MemoryBytes and SparePercent of the room that filters leave. A writer waits at twice that.
+	MemoryBytes, SparePercent int64
+	TableBytes                int64
 }
 
 // Tree is an ordered set of records. One goroutine at a time may write, and any number may read meanwhile.
@@ -67,8 +67,10 @@ type Tree struct {
 	// failure is the first error of a flush or merge. The tree takes no writes after it.
 	failure error
 
-	// tidying is held to merge or flush the runs in memory, and saving to write the manifest.
-	tidying, saving sync.Mutex
+	// flushing is held for a whole flush, tidying to merge runs in memory or to take them for a flush, and saving to write the manifest.
+	flushing, tidying, saving sync.Mutex
+	// flushBegan is nil unless a flush is under way.
+	flushBegan atomic.Pointer[time.Time]
 
 	intake                   intake
 	flushBudget, mergeBudget budget
@@ -76,15 +78,18 @@ type Tree struct {
 	awaited atomic.Int64
 
 	// syncing has an item for each loaded table that is being synced.
-	syncing    chan struct{}
-	written    chan struct{}
-	closing    chan struct{}
-	background sync.WaitGroup
+	syncing chan struct{}
+	// Each write leaves an item in untidy and in unflushed, unless there is one.
+	untidy, unflushed chan struct{}
+	closing           chan struct{}
+	background        sync.WaitGroup
 }
 
 // Open opens or creates a tree. It starts no work until it is written to.
 func Open(disk *Disk, options Options) (*Tree, error) {
-	t := &Tree{disk: disk, options: options, syncing: make(chan struct{}, mostSyncing), written: make(chan struct{}, 1), closing: make(chan struct{})}
+	t := &Tree{disk: disk, options: options, syncing: make(chan struct{}, mostSyncing), closing: make(chan struct{})}
+	t.untidy = make(chan struct{}, 1)
+	t.unflushed = make(chan struct{}, 1)
 	t.merged.L = &t.mu
 	t.current.Store(new(version))
 	t.current.Load().holders.Store(1)
@@ -96,12 +101,14 @@ func Open(disk *Disk, options Options) (*Tree, error) {
 		return nil, err
 	}
 	t.named.Store(new(t.current.Load().stored()))
-	t.background.Go(t.tend)
+	t.background.Go(t.keepTidy)
+	t.background.Go(t.keepFlushed)
 	return t, nil
 }
 
 // Close drops what has not been flushed. A merge that is under way keeps the tables that it has finished.
 func (t *Tree) Close() {
+	defer t.disk.Hurry()()
 	close(t.closing)
 	t.background.Wait()
 	for _, r := range t.current.Load().runs {
@@ -130,11 +137,9 @@ func (t *Tree) IsPast(checkpoint uint64) bool {
 
 // Apply adds the sorted changes of a checkpoint, which the tree must not be past.
 func (t *Tree) Apply(checkpoint uint64, parts []record.Batch) error {
-	if t.current.Load().memoryBytes() > 2*t.options.MemoryBytes {
-		err := t.Flush()
-		if err != nil {
-			return err
-		}
+	defer t.press()
+	if t.isOverfull() {
+		t.makeRoom()
 	}
 	tables, err := t.write(parts, target{inMemory: true})
 	if err != nil {
@@ -147,11 +152,16 @@ func (t *Tree) Apply(checkpoint uint64, parts []record.Batch) error {
 	defer t.mu.Unlock()
 	t.install(0, 0, newRuns(tables, nil, false), nil)
 	t.applied = max(t.applied, checkpoint)
+	signal(t.untidy)
+	signal(t.unflushed)
+	return t.failure
+}
+
+func signal(wanted chan<- struct{}) {
 	select {
-	case t.written <- struct{}{}:
+	case wanted <- struct{}{}:
 	default:
 	}
-	return t.failure
 }
 
 // write returns one table, or none if it would be empty.
@@ -190,6 +200,7 @@ func (t *Tree) Load(records record.Batch) error {
 	if !vacant {
 		return t.Apply(0, []record.Batch{records})
 	}
+	defer t.disk.Hurry()()
 	tables, err := t.write([]record.Batch{records}, target{isOldest: true, isLoaded: true})
 	if len(tables) == 0 {
 		return err
@@ -223,47 +234,6 @@ func (t *Tree) ingest(loaded *table) {
 		}
 	}
 	t.install(v.inMemory, 0, newRuns([]*table{loaded}, nil, false), nil)
-}
-
-// tend merges and flushes the runs in memory.
-func (t *Tree) tend() {
-	var due <-chan time.Time
-	for {
-		select {
-		case <-t.closing:
-			return
-		case <-due:
-			due = nil
-			_ = t.flushInTurn()
-		case <-t.written:
-			if due == nil {
-				due = time.After(flushAfter)
-			}
-			if t.current.Load().memoryBytes() < t.options.MemoryBytes {
-				t.mergeInMemory()
-			} else {
-				due = nil
-				_ = t.flushInTurn()
-			}
-		}
-	}
-}
-
-// Flush makes all that was written durable. A failure also reaches every later write.
-func (t *Tree) Flush() error {
-	t.awaited.Add(1)
-	defer t.awaited.Add(-1)
-	return t.flushInTurn()
-}
-
-func (t *Tree) flushInTurn() error {
-	t.tidying.Lock()
-	defer t.tidying.Unlock()
-	err := t.flush()
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.fail(err)
-	return t.failure
 }
 
 var errClosing = errors.New("the tree is being closed")

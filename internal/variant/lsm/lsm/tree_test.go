@@ -15,6 +15,7 @@ import (
 
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/variant"
+	"ledgerline/internal/daemon/background"
 	"ledgerline/internal/daemon/pagecache"
 	"ledgerline/internal/variant/lsm/layout"
 	"ledgerline/meta"
@@ -26,6 +27,8 @@ type rig struct {
 	*rand.Rand
 	dir        string
 	reader     *pagecache.Reader
+	writer     variant.Writer
+	syncFile   func(*os.File) error
 	filterRoom int64
 	tree       *Tree
 	checkpoint uint64
@@ -35,6 +38,8 @@ type rig struct {
 func newRig(t *testing.T, seed uint64) *rig {
 	r := &rig{T: t, Rand: rand.New(rand.NewPCG(seed, 1)), dir: t.TempDir(), filterRoom: 1 << 30, truth: map[string][]byte{}}
 	r.reader = pagecache.New(r.dir)
+	r.writer = background.Alone()
+	r.syncFile = (*os.File).Sync
 	r.check(r.open())
 	t.Cleanup(r.close)
 	return r
@@ -48,7 +53,8 @@ func (r *rig) check(err error) {
 }
 
 func (r *rig) open() (err error) {
-	disk := NewDisk(variant.Options{Dir: r.dir, Reader: r.reader}, r.filterRoom)
+	disk := NewDisk(variant.Options{Dir: r.dir, Reader: r.reader, Writer: r.writer}, r.filterRoom)
+	disk.syncFile = r.syncFile
 	r.tree, err = Open(disk, Options{Folder: "tree", FilterBits: 10, HasNodes: true, MemoryBytes: 256 << 10, TableBytes: 48 << 10})
 	return err
 }
@@ -369,8 +375,7 @@ func TestOnlyAnUnreadTableShrinks(t *testing.T) {
 }
 
 func TestOnlySmallMergesHaveFewInputs(t *testing.T) {
-	tree := &Tree{options: Options{MemoryBytes: 100}}
-	tree.current.Store(new(version))
+	tree := &Tree{options: Options{TableBytes: 400}}
 	for _, c := range []struct {
 		weights []int64
 		want    int
@@ -378,16 +383,45 @@ func TestOnlySmallMergesHaveFewInputs(t *testing.T) {
 		{[]int64{10, 10, 900}, 2},
 		{[]int64{40, 40, 80, 900}, 2},
 		{[]int64{80, 80, 80, 80, 80, 80, 80}, 0},
-		{[]int64{80, 80, 80, 80, 80, 80, 80, 900}, 8},
+		{[]int64{80, 80, 80, 80, 80, 80, 80, 500}, 8},
+		{[]int64{80, 80, 80, 80, 80, 80, 80, 900}, 0},
+		{[]int64{80, 80, 80, 80, 80, 80, 80, 80, 640, 9000}, 8},
 		{[]int64{80, 80, 80, 80, 80, 80, 80, 9000}, 0},
 	} {
 		var runs []*run
 		for _, weight := range c.weights {
 			runs = append(runs, &run{weight: weight})
 		}
-		got := len(tree.dueOnDisk(runs, oldestPercent))
+		got := len(tree.dueOnDisk(runs, true, len(runs)))
 		if got != c.want {
 			t.Errorf("%d of %v are due, want %d", got, c.weights, c.want)
+		}
+	}
+}
+
+// TestMergesStayRareInALargeTree follows a day of scattered updates by their weights alone, and takes it that only the oldest run has their old values.
+func TestMergesStayRareInALargeTree(t *testing.T) {
+	const flushes, flushBytes = 3456, 230 << 20
+	for _, c := range []struct{ oldestBytes, mostWrites int64 }{{3 << 29, 2}, {15 << 30, 4}, {36 << 30, 5}} {
+		tree := &Tree{options: Options{TableBytes: 64 << 20}}
+		runs := []*run{{weight: c.oldestBytes}}
+		var written int64
+		for range flushes {
+			runs = slices.Insert(runs, 0, &run{weight: flushBytes})
+			stretch := tree.dueOnDisk(runs, true, len(runs))
+			merged := min(weightOf(stretch), c.oldestBytes)
+			written += flushBytes + merged
+			if stretch != nil {
+				runs = slices.Replace(runs, 0, len(stretch), &run{weight: merged})
+			}
+			if len(runs) > manyRuns {
+				t.Fatalf("%d runs above %d bytes", len(runs), c.oldestBytes)
+			}
+		}
+		writes := float64(written) / (flushes * flushBytes)
+		t.Logf("above %d MiB a byte is written %.2f times", c.oldestBytes>>20, writes)
+		if writes > float64(c.mostWrites) {
+			t.Errorf("want %d at most", c.mostWrites)
 		}
 	}
 }

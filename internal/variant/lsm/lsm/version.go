@@ -16,7 +16,7 @@ type run struct {
 	// least is the front of the lowest key, and filters has each table's filter under the front of its last.
 	least   front
 	filters []fronted[filter]
-	// merging says that a merge has the run. It belongs to the tree's lock.
+	// merging says that a merge or a flush has the run. It belongs to the tree's lock.
 	merging bool
 }
 

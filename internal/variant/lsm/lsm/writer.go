@@ -2,7 +2,6 @@ package lsm
 
 import (
 	"errors"
-	"os"
 	"slices"
 	"sync"
 
@@ -20,6 +19,8 @@ const (
 	familyFilterBits = 8
 	// A block in memory is short, so that a search of it is. Its overhead is its place in the lists, and its share of the filter.
 	memoryBlockBytes, memoryBlockOverhead = 768, 96
+	// slabBytes of such blocks are one object, so that large buffers give the collector little to do.
+	slabBytes = 252 << 10
 	// trashBlockBytes is large, since the trash is vast and seldom read, and each block has a key in memory.
 	trashBlockBytes = 8 * pageBytes
 	// maxHashes bounds the memory for building the filter of a file of very small records.
@@ -31,7 +32,7 @@ type target struct {
 	inMemory bool
 	// isOldest says that nothing lies beneath it, so that it needs no deletions.
 	isOldest bool
-	// isLoaded says that the writer does not wait for the disk, and leaves the sync to the background.
+	// isLoaded says that the writer leaves the sync to the background.
 	isLoaded bool
 	// pace, unless nil, is told the size of each write to the file.
 	pace func(bytes int)
@@ -56,8 +57,10 @@ type writer struct {
 
 	encoder
 	hashes []uint64
+	// slab has the last blocks of a table in memory.
+	slab []byte
 
-	file *os.File
+	file *appender
 	// The chunk holds the filled bytes that have yet to be written.
 	chunk  *[]byte
 	filled int
@@ -67,7 +70,7 @@ var writers = sync.Pool{New: func() any { return new(writer) }}
 
 func (t *Tree) newWriter(to target) *writer {
 	w := writers.Get().(*writer)
-	*w = writer{tree: t, target: to, table: &table{filterBits: t.filterBits(to)}, encoder: w.encoder, hashes: w.hashes[:0]}
+	*w = writer{tree: t, target: to, table: &table{filterBits: t.filterBits(to)}, encoder: w.encoder, hashes: w.hashes[:0], slab: w.slab[:0]}
 	w.reset()
 	w.packs = t.options.HasNodes && !to.inMemory
 	return w
@@ -148,7 +151,12 @@ func (w *writer) beginBlock(key []byte) {
 func (w *writer) endBlock() {
 	t := w.table
 	if w.inMemory {
-		t.blocks = append(t.blocks, slices.Clone(w.block[headerBytes:]))
+		from := len(w.slab)
+		w.slab = append(w.slab, w.block[headerBytes:]...)
+		t.blocks = append(t.blocks, extent{uint32(len(t.slabs)), uint32(from), uint32(len(w.slab))})
+		if len(w.slab) >= slabBytes {
+			w.endSlab()
+		}
 		t.blockBytes += int64(len(w.block) + memoryBlockOverhead)
 	} else {
 		w.create()
@@ -158,13 +166,17 @@ func (w *writer) endBlock() {
 	w.reset()
 }
 
+func (w *writer) endSlab() {
+	w.table.slabs = append(w.table.slabs, slices.Clone(w.slab))
+	w.slab = w.slab[:0]
+}
+
 // create makes the file, once there is something to put in it.
 func (w *writer) create() {
 	if w.chunk == nil {
 		w.chunk = w.tree.disk.borrow(chunkPages)
 		w.table.number = w.tree.lastNumber.Add(1)
-		// Appending leaves no hole if somebody shortens the file meanwhile, so its size will show that.
-		w.file, w.err = os.OpenFile(w.tree.pathOf(tableName(w.table.number)), os.O_WRONLY|os.O_APPEND|os.O_CREATE|os.O_EXCL, 0o600)
+		w.file, w.err = createAppender(w.tree.pathOf(tableName(w.table.number)))
 	}
 }
 
@@ -181,10 +193,7 @@ func (w *writer) write(pages []byte) {
 
 func (w *writer) drain() {
 	if w.err == nil {
-		_, w.err = w.file.Write((*w.chunk)[:w.filled])
-	}
-	if w.err == nil && !w.isLoaded {
-		w.err = writeBack(w.file)
+		w.err = w.tree.disk.writer.WriteAt(w.file, (*w.chunk)[:w.filled], w.file.written)
 	}
 	if w.pace != nil {
 		w.pace(w.filled)
@@ -210,6 +219,7 @@ func (w *writer) finish(err error) (*table, error) {
 	t.raiseFences()
 	t.filter = newFilter(w.hashes, t.filterBits)
 	if w.inMemory {
+		w.endSlab()
 		return t, nil
 	}
 	trailer := t.trailer()
@@ -238,12 +248,13 @@ func (w *writer) finish(err error) (*table, error) {
 }
 
 func (w *writer) sync() error {
+	disk := w.tree.disk
+	file := w.file.File
 	if !w.isLoaded {
-		return w.file.Sync()
+		return disk.syncOpen(file)
 	}
-	file := w.file
 	w.file = nil
-	awaitSync := sync.OnceValue(func() error { return errors.Join(file.Sync(), file.Close()) })
+	awaitSync := sync.OnceValue(func() error { return errors.Join(disk.syncOpen(file), file.Close()) })
 	w.table.awaitSync = awaitSync
 	syncing := w.tree.syncing
 	syncing <- struct{}{}
@@ -261,6 +272,6 @@ func (w *writer) release() {
 		_ = w.file.Close()
 	}
 	w.tree.disk.giveBack(w.chunk)
-	*w = writer{encoder: w.encoder, hashes: w.hashes}
+	*w = writer{encoder: w.encoder, hashes: w.hashes, slab: w.slab}
 	writers.Put(w)
 }

@@ -34,7 +34,7 @@ func withChecksum(name string) string {
 }
 
 // claimFolder writes the format's name in an empty folder, and checks it in any other.
-func claimFolder(dir string) error {
+func claimFolder(disk *lsm.Disk, dir string) error {
 	path := filepath.Join(dir, formatFile)
 	contents, err := os.ReadFile(path)
 	found := string(contents)
@@ -51,7 +51,7 @@ func claimFolder(dir string) error {
 	others = slices.DeleteFunc(others, func(entry fs.DirEntry) bool { return entry.Name() == formatFile })
 	// A crash while the folder was being claimed leaves at most the beginning of the name.
 	if len(others) == 0 && strings.HasPrefix(format, found) {
-		return errors.Join(os.WriteFile(path, []byte(format), 0o600), lsm.Sync(path), lsm.Sync(dir))
+		return errors.Join(disk.PutFile(path, []byte(format)), disk.Sync(dir))
 	}
 	return fmt.Errorf("%w: %s holds %q", judgeName(found, areOurTrees(dir, others)), path, found)
 }

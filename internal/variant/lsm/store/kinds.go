@@ -11,17 +11,19 @@ type kind struct {
 	hasNodes   bool
 	// memoryShare is the share of the memory at which the tree is flushed, as a divisor.
 	memoryShare int64
+	// sparePercent is as in lsm.Options. All together are under half, since a tree may hold twice what it flushes.
+	sparePercent int64
 }
 
 var (
 	// liveKind is written constantly, and read when the store opens.
-	liveKind = &kind{folder: "live", tables: "abghjklmorsuvwz", memoryShare: 64}
+	liveKind = &kind{folder: "live", tables: "abghjklmorsuvwz", memoryShare: 64, sparePercent: 6}
 	// treeKind is read when the directory cache misses.
-	treeKind = &kind{folder: "tree", tables: "dq", filterBits: 10, hasNodes: true, memoryShare: 256}
+	treeKind = &kind{folder: "tree", tables: "dq", filterBits: 10, hasNodes: true, memoryShare: 256, sparePercent: 3}
 	// filesKind is nearly all the reads.
-	filesKind = &kind{folder: "files", tables: "enx", filterBits: 10, hasNodes: true, memoryShare: 40}
+	filesKind = &kind{folder: "files", tables: "enx", filterBits: 10, hasNodes: true, memoryShare: 40, sparePercent: 28}
 	// asideKind is seldom read, and hardly ever for a record that may be missing, so most of it needs no filters.
-	asideKind = &kind{folder: "aside", tables: "cpty", memoryShare: 256}
+	asideKind = &kind{folder: "aside", tables: "cpty", memoryShare: 256, sparePercent: 5}
 
 	kinds = []*kind{liveKind, treeKind, filesKind, asideKind}
 )
@@ -43,13 +45,12 @@ const (
 
 func (k *kind) options(memoryBytes int64) lsm.Options {
 	const mostTableBytes = 64 << 20
-	// More memory would only lengthen each flush, and the replay after a crash.
-	const mostMemoryBytes = 4 << 30
 	return lsm.Options{
-		Folder:      k.folder,
-		FilterBits:  k.filterBits,
-		HasNodes:    k.hasNodes,
-		MemoryBytes: min(memoryBytes, mostMemoryBytes) / k.memoryShare,
-		TableBytes:  min(memoryBytes/tableShare, mostTableBytes),
+		Folder:       k.folder,
+		FilterBits:   k.filterBits,
+		HasNodes:     k.hasNodes,
+		MemoryBytes:  memoryBytes / k.memoryShare,
+		SparePercent: k.sparePercent,
+		TableBytes:   min(memoryBytes/tableShare, mostTableBytes),
 	}
 }

@@ -52,12 +52,13 @@ type Store struct {
 
 // Open opens or creates a store, and loads the live tables, every filter and index, and as many directories as fit.
 func Open(options variant.Options) (*Store, error) {
-	err := claimFolder(options.Dir)
+	disk := lsm.NewDisk(options, options.MemoryBytes/filterShare)
+	defer disk.Hurry()()
+	err := claimFolder(disk, options.Dir)
 	if err != nil {
 		return nil, err
 	}
 	s := &Store{dir: options.Dir, live: live.New(), directories: newDirectoryCache(options.MemoryBytes / directoryShare), fileBytes: min(options.MemoryBytes/fileShare, mostFileBytes)}
-	disk := lsm.NewDisk(options, options.MemoryBytes/filterShare)
 	for _, kind := range kinds {
 		tree, err := lsm.Open(disk, kind.options(options.MemoryBytes))
 		if err != nil {

@@ -15,6 +15,7 @@ import (
 
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/variant"
+	"ledgerline/internal/daemon/background"
 	"ledgerline/internal/daemon/pagecache"
 	"ledgerline/internal/variant/lsm/layout"
 	"ledgerline/meta"
@@ -32,7 +33,7 @@ func must(t testing.TB, err error) {
 func newOptions(t testing.TB, memoryBytes int64) variant.Options {
 	dir := t.TempDir()
 	reader := pagecache.New(dir)
-	return variant.Options{Dir: dir, MemoryBytes: memoryBytes, Reader: reader}
+	return variant.Options{Dir: dir, MemoryBytes: memoryBytes, Reader: reader, Writer: background.Alone()}
 }
 
 func open(t testing.TB, options variant.Options) *Store {

@@ -1,7 +1,0 @@
-//go:build !linux
-
-package lsm
-
-import "os"
-
-func writeBack(*os.File) error { return nil }
