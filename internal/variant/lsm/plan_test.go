@@ -11,7 +11,7 @@ import (
 
 // bench runs rounds of the superuser's writes on a store of its own.
 type bench struct {
-	*testing.T
+	testing.TB
 	store   variant.Store
 	machine variant.Machine
 	reader  *pagecache.Reader
@@ -27,8 +27,8 @@ type planned struct {
 	plan  variant.Plan
 }
 
-func newBench(t *testing.T) *bench {
-	b := &bench{T: t}
+func newBench(t testing.TB) *bench {
+	b := &bench{TB: t}
 	dir := t.TempDir()
 	b.reader = pagecache.New(dir)
 	var err error

@@ -17,6 +17,8 @@ type serialStage struct {
 	spare *guess
 	live  *live.Tables
 	out   *variant.Results
+	// threads is how many may end the round's leases.
+	threads int
 	// purgeIsBehind is what the round's purge returned.
 	purgeIsBehind bool
 }
@@ -51,7 +53,16 @@ func (s *serialStage) enter(g *guess) *guess {
 }
 
 func (s *serialStage) decide(tx *txn.Tx) {
-	s.ApproachDecisions(s.round.Decisions, func(i int) {
+	expiries := s.Expire(s.round.Decisions, s.threads)
+	others := make([]int, 0, len(s.round.Decisions)-len(expiries))
+	for i := range s.round.Decisions {
+		if len(expiries) > 0 && expiries[0].Decision == i {
+			expiries = expiries[1:]
+		} else {
+			others = append(others, i)
+		}
+	}
+	s.ApproachDecisions(s.round.Decisions, others, func(i int) {
 		ended, void := rules.Decide(tx, rules.ClockOf(s.round), s.round.Decisions[i])
 		if void {
 			s.out.Void = append(s.out.Void, i)

@@ -29,6 +29,8 @@ type lease struct {
 	record         []byte
 	previous, next uint64
 	timer          timerID
+	// isExpiring says that the open round has it among its expiries.
+	isExpiring bool
 }
 
 // lock is a lock with its number. Its deadline is not kept up to date.
@@ -117,9 +119,7 @@ func (t *Tables) admit(number uint64, l layout.Lease) (next uint64) {
 
 // evict undoes admit.
 func (t *Tables) evict(number uint64, l layout.Lease, held lease) {
-	s := t.session(l.Session)
-	s.leases.remove(number)
-	t.charge(l.Session, s, Leases, -1)
+	t.leaveSession(l.Session, number)
 	if l.Space != 0 {
 		t.locks[l.Inode] = trimmed(slices.DeleteFunc(t.locks[l.Inode], func(held lock) bool { return held.number == number }))
 		if len(t.locks[l.Inode]) == 0 {
@@ -127,24 +127,32 @@ func (t *Tables) evict(number uint64, l layout.Lease, held lease) {
 		}
 		return
 	}
-	on := *t.tenantsOf(l.Inode)
+	t.unchain(l.Inode, l.Mode, &held)
+}
+
+func (t *Tables) leaveSession(session, lease uint64) {
+	s := t.session(session)
+	s.leases.remove(lease)
+	t.charge(session, s, Leases, -1)
+}
+
+func (t *Tables) unchain(inode uint64, mode meta.LeaseMode, held *lease) {
+	on := *t.tenantsOf(inode)
 	t.relink(held.previous, func(leader *lease) { leader.next = held.next })
 	t.relink(held.next, func(follower *lease) { follower.previous = held.previous })
 	if held.previous == 0 {
-		*on.chain(l.Mode) = held.next
+		*on.chain(mode) = held.next
 	}
 	on.leases--
-	t.setTenants(l.Inode, on)
+	t.setTenants(inode, on)
 }
 
-// relink changes a lease of a chain in place, unless the number is 0.
+// relink changes a lease of a chain in place, unless the number is 0. It takes no lock, since Fetch reads only the record.
 func (t *Tables) relink(number uint64, change func(*lease)) {
 	if number == 0 {
 		return
 	}
 	s := t.stripe(number)
-	t.lockOf(number).Lock()
-	defer t.lockOf(number).Unlock()
 	change(&s.leases.items[s.leases.find(number)].value)
 }
 

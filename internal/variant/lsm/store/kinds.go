@@ -17,13 +17,13 @@ type kind struct {
 
 var (
 	// liveKind is written constantly, and read when the store opens.
-	liveKind = &kind{folder: "live", tables: "abghjklmorsuvwz", memoryShare: 64, sparePercent: 6}
+	liveKind = &kind{folder: "live", tables: "abghjklmorsuvwz", memoryShare: 64, sparePercent: 5}
 	// treeKind is read when the directory cache misses.
 	treeKind = &kind{folder: "tree", tables: "dq", filterBits: 10, hasNodes: true, memoryShare: 256, sparePercent: 3}
 	// filesKind is nearly all the reads.
-	filesKind = &kind{folder: "files", tables: "enx", filterBits: 10, hasNodes: true, memoryShare: 40, sparePercent: 28}
+	filesKind = &kind{folder: "files", tables: "enx", filterBits: 10, hasNodes: true, memoryShare: 40, sparePercent: 23}
 	// asideKind is seldom read, and hardly ever for a record that may be missing, so most of it needs no filters.
-	asideKind = &kind{folder: "aside", tables: "cpty", memoryShare: 256, sparePercent: 5}
+	asideKind = &kind{folder: "aside", tables: "cpty", memoryShare: 256, sparePercent: 16}
 
 	kinds = []*kind{liveKind, treeKind, filesKind, asideKind}
 )

@@ -78,13 +78,13 @@ func (h *History) warmPlace(hash uint64) {
 	warm.ObjectToWrite(h.recent.slot(hash))
 }
 
-// ApproachDecisions calls decide for each timer, having asked for what ending its lease will need. Nearly all are those of leases.
-func (r *Round) ApproachDecisions(timers []variant.Timer, decide func(index int)) {
-	r.history.live.Approach(len(timers), func(i int, coming *live.Coming) {
-		key := layout.Leases.Of(timers[i].ID)
+// ApproachDecisions calls decide for each of some timers, having asked for what ending a lock will need.
+func (r *Round) ApproachDecisions(timers []variant.Timer, positions []int, decide func(position int)) {
+	r.history.live.Approach(len(positions), func(i int, coming *live.Coming) {
+		key := layout.Leases.Of(timers[positions[i]].ID)
 		coming.Add(key, nil, nil)
 		r.history.warmPlace(key.Hash())
-	}, decide)
+	}, func(i int) { decide(positions[i]) })
 }
 
 // approachWrites applies the many writes of a transaction that was no guess.

@@ -78,7 +78,8 @@ type History struct {
 	rises map[layout.Gauge]int64
 	// arrived has the open round's arrivals, in order.
 	arrived []layout.Arrival
-	// recent belongs to the serial stage.
+	// expiries and recent belong to the serial stage.
+	expiries     []live.Expiry
 	recent       *recent
 	reshaped     *reshaped
 	foretellings foretellings

@@ -17,6 +17,8 @@ type Round struct {
 	wallTime int64
 	// sorted is how many of its changes a scan can already find.
 	sorted int
+	// changedBytes is about what its changes will take in a batch.
+	changedBytes int
 	// Fetches counts what its transactions asked of the store.
 	Fetches int
 }
@@ -28,7 +30,7 @@ func (h *History) Begin(next *variant.Round, pin Pin) *Round {
 	h.live.Obey(next.Rules)
 	r := &Round{history: h, pin: pin, wallTime: next.WallTime}
 	r.Snapshot = Snapshot{Tick: h.Latest().Tick + 1, Round: next.Number}
-	r.changes = make([]*change, 0, usualChangesInWrite*len(next.Writes))
+	r.changes = make([]*change, 0, usualChangesInWrite*len(next.Writes)+len(next.Decisions))
 	return r
 }
 
@@ -144,6 +146,7 @@ func (r *Round) note(c *change) {
 	c.tick = r.Tick
 	r.history.push(c)
 	r.changes = append(r.changes, c)
+	r.changedBytes += 2*layout.FamilyBytes + len(c.key.Name()) + len(c.value)
 	if c.shelf != nil && Tick(c.shelf.tick.Load()) != r.Tick {
 		c.shelf.tick.Store(uint64(r.Tick))
 	}
@@ -165,11 +168,7 @@ func (r *Round) End(changes *record.Batch) Snapshot {
 	h.publish(new(r.round))
 	h.live.Unlock()
 
-	var room int
-	for _, c := range r.changes {
-		room += 2*layout.FamilyBytes + len(c.key.Name()) + len(c.value)
-	}
-	*changes = slices.Grow(*changes, room)
+	*changes = slices.Grow(*changes, r.changedBytes)
 	var buffer [layout.MaxKeyBytes]byte
 	for _, c := range r.changes {
 		largeValueWasSet := c.key.Table == layout.XattrValues && c.value != nil
