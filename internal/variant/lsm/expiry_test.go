@@ -15,20 +15,14 @@ import (
 	"ledgerline/meta"
 )
 
-// rivals applies the same rounds to the model and to machines with different numbers of threads.
+// rivals applies the same rounds to a machine and to the model.
 type rivals struct {
 	*bench
-	model    variant.Machine
-	machines []variant.Machine
+	model variant.Machine
 }
 
-func newRivals(t *testing.T, threads ...int) *rivals {
-	r := new(rivals)
-	for _, count := range threads {
-		r.bench = newBench(t)
-		r.machine.(*machine).threadsFor = func(int) int { return count }
-		r.machines = append(r.machines, r.machine)
-	}
+func newRivals(t *testing.T) *rivals {
+	r := &rivals{bench: newBench(t)}
 	var err error
 	r.model, err = model.New().Start(0, 0)
 	r.check(err)
@@ -63,11 +57,9 @@ func (r *rivals) round(decisions []variant.Timer, requests []meta.Request) (repl
 	round := r.nextRound(meta.NewestRules, requests)
 	round.Decisions = decisions
 	want := r.execute(r.model, round)
-	for i, m := range r.machines {
-		got := r.execute(m, round)
-		if !bytes.Equal(got.Replies, want.Replies) || !bytes.Equal(got.Changes.Sorted(), want.Changes.Sorted()) || !slices.Equal(got.Void, want.Void) {
-			r.Fatalf("machine %d differs from the model in round %d", i, round.Number)
-		}
+	got := r.execute(r.machine, round)
+	if !bytes.Equal(got.Replies, want.Replies) || !bytes.Equal(got.Changes.Sorted(), want.Changes.Sorted()) || !slices.Equal(got.Void, want.Void) {
+		r.Fatalf("round %d differs from the model's", round.Number)
 	}
 	replies = make([]meta.Reply, len(requests))
 	for i := range replies {
@@ -76,24 +68,11 @@ func (r *rivals) round(decisions []variant.Timer, requests []meta.Request) (repl
 	return replies
 }
 
-// fired returns the timers that have fired, which must be the same in all the machines.
-func (r *rivals) fired() (timers []variant.Timer) {
-	for i, m := range r.machines {
-		own := m.Fired(time.Duration(r.leaseTime)*time.Millisecond, 1<<20, nil)
-		slices.SortFunc(own, func(a, b variant.Timer) int { return cmp.Compare(a.ID, b.ID) })
-		if i > 0 && !slices.Equal(own, timers) {
-			r.Fatalf("machine %d fired other timers", i)
-		}
-		timers = own
-	}
-	return timers
-}
-
-// TestExpiriesAreTheSameOnAnyNumberOfThreads has few inodes and sessions, so that many of a round's expiries are neighbours.
+// TestABatchOfExpiriesEqualsTheModel has few inodes and sessions, so that many of a round's expiries are neighbours.
 // Exclusive leases then show what is left on an inode, and the purges of closed sessions what is left in those.
-func TestExpiriesAreTheSameOnAnyNumberOfThreads(t *testing.T) {
+func TestABatchOfExpiriesEqualsTheModel(t *testing.T) {
 	const files, rounds, grants = 150, 16, 250
-	r := newRivals(t, 1, 2, 3, 8)
+	r := newRivals(t)
 	random := rand.New(rand.NewPCG(1, 1))
 	var requests []meta.Request
 	for file := range files {
@@ -109,7 +88,7 @@ func TestExpiriesAreTheSameOnAnyNumberOfThreads(t *testing.T) {
 	for range rounds {
 		r.leaseTime += 100
 		r.purges = true
-		decisions := r.fired()
+		decisions := r.machine.Fired(time.Duration(r.leaseTime)*time.Millisecond, 1<<20, nil)
 		expired += len(decisions)
 		for _, timer := range decisions[:len(decisions)/10] {
 			decisions = append(decisions, timer, variant.Timer{ID: timer.ID, Deadline: timer.Deadline - 1})
@@ -138,31 +117,26 @@ func TestExpiriesAreTheSameOnAnyNumberOfThreads(t *testing.T) {
 // BenchmarkExpiries ends half a million leases of 40,000 sessions on half a million files, in rounds of several sizes. It reports the serial stage's wall time.
 func BenchmarkExpiries(b *testing.B) {
 	for _, size := range []int{128, 512, 2048} {
-		for _, threads := range []int{1, 2, 4} {
-			b.Run(fmt.Sprintf("%d/threads=%d", size, threads), func(b *testing.B) {
-				const leases = 1 << 19
-				own := newBench(b)
-				own.machine.(*machine).threadsFor = func(int) int { return threads }
-				timers := own.grantMany(leases)
-				runtime.GC()
-				var spent time.Duration
-				for decisions := range slices.Chunk(timers, size) {
-					round := own.nextRound(meta.NewestRules, nil)
-					round.Decisions = decisions
-					// Helpers fall asleep between a cell's rounds too.
-					time.Sleep(200 * time.Microsecond)
-					began := time.Now()
-					var out variant.Results
-					view, err := own.machine.Apply(round, nil, 0, &out)
-					spent += time.Since(began)
-					own.check(err)
-					view.Release()
-					own.check(own.store.Apply(round.Number, out.Changes.Sorted()))
-					own.machine.Stored(round.Number)
-				}
-				b.ReportMetric(float64(spent)/leases, "ns/op")
-			})
-		}
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			const leases = 1 << 19
+			own := newBench(b)
+			timers := own.grantMany(leases)
+			runtime.GC()
+			var spent time.Duration
+			for decisions := range slices.Chunk(timers, size) {
+				round := own.nextRound(meta.NewestRules, nil)
+				round.Decisions = decisions
+				began := time.Now()
+				var out variant.Results
+				view, err := own.machine.Apply(round, nil, 0, &out)
+				spent += time.Since(began)
+				own.check(err)
+				view.Release()
+				own.check(own.store.Apply(round.Number, out.Changes.Sorted()))
+				own.machine.Stored(round.Number)
+			}
+			b.ReportMetric(float64(spent)/leases, "ns/op")
+		})
 	}
 }
 

@@ -3,7 +3,6 @@ package lsm
 import (
 	cryptorand "crypto/rand"
 	"math/rand/v2"
-	"runtime"
 	"time"
 
 	"ledgerline/internal/core/variant"
@@ -20,11 +19,9 @@ type machine struct {
 	crew     *crew
 
 	// spare runs whatever has no guess.
-	spare guess
-	// threadsFor is a field so that a test can choose.
-	threadsFor func(decisions int) int
-	entropy    *rand.ChaCha8
-	leaseTime  uint64
+	spare     guess
+	entropy   *rand.ChaCha8
+	leaseTime uint64
 	// appliedAt and purgedAt are by the executor's clock.
 	appliedAt, purgedAt time.Duration
 	wantsPurge          bool
@@ -41,17 +38,7 @@ func start(s *store.Store, options variant.Options, leaseTime uint64, now time.D
 	var seed [32]byte
 	cryptorand.Read(seed[:])
 	m := &machine{history: history, crew: &crew{reader: options.Reader}, entropy: rand.NewChaCha8(seed), leaseTime: leaseTime, appliedAt: now, purgedAt: now}
-	m.threadsFor = threadsFor
 	return m, nil
-}
-
-// threadsFor gives a helper only so much work as is worth waking it for, which a round at the rated load has not.
-func threadsFor(decisions int) int {
-	const leastShared, mostThreads = 512, 4
-	if decisions < leastShared {
-		return 1
-	}
-	return min(runtime.GOMAXPROCS(0), mostThreads)
 }
 
 func (m *machine) Apply(round *variant.Round, handed variant.Plan, now time.Duration, out *variant.Results) (variant.View, error) {
@@ -63,7 +50,6 @@ func (m *machine) Apply(round *variant.Round, handed variant.Plan, now time.Dura
 	stage := serialStage{
 		Round: m.history.Begin(round, p.pin),
 		round: round, plan: p, spare: &m.spare, live: m.history.Live(), out: out,
-		threads: m.threadsFor(len(round.Decisions)),
 	}
 	err := stage.run()
 	snapshot := stage.End(&out.Changes)

@@ -17,8 +17,6 @@ type serialStage struct {
 	spare *guess
 	live  *live.Tables
 	out   *variant.Results
-	// threads is how many may end the round's leases.
-	threads int
 	// purgeIsBehind is what the round's purge returned.
 	purgeIsBehind bool
 }
@@ -53,7 +51,7 @@ func (s *serialStage) enter(g *guess) *guess {
 }
 
 func (s *serialStage) decide(tx *txn.Tx) {
-	expiries := s.Expire(s.round.Decisions, s.threads)
+	expiries := s.Expire(s.round.Decisions)
 	others := make([]int, 0, len(s.round.Decisions)-len(expiries))
 	for i := range s.round.Decisions {
 		if len(expiries) > 0 && expiries[0].Decision == i {

@@ -10,7 +10,8 @@ import (
 // Expiry is a lease, other than a lock, that a round's decision ends.
 //
 // Expiries commute, and what each changes lies in structures that share nothing. So each structure
-// takes all of a round's in a loop of its own, which asks for its memory ahead and may run beside the others.
+// takes all of a round's in a loop of its own, which asks for its memory ahead.
+// Threads for those loops gained nothing (journal/variant-lsm.md).
 type Expiry struct {
 	// Decision is its position in the round.
 	Decision int
@@ -35,7 +36,7 @@ func inStages(count int, stages ...func(int)) {
 	}
 }
 
-// AppendExpiries appends those that some decisions bring, each lease once. The caller must go on to the tasks of Unlink, and then to those of Drop.
+// AppendExpiries appends those that some decisions bring, each lease once. The caller must go on to Expire.
 func (t *Tables) AppendExpiries(expiries []Expiry, decisions []variant.Timer) []Expiry {
 	inStages(len(decisions),
 		func(i int) { t.stripe(decisions[i].ID).leases.warm(decisions[i].ID) },
@@ -52,40 +53,14 @@ func (t *Tables) AppendExpiries(expiries []Expiry, decisions []variant.Timer) []
 	return expiries
 }
 
-// Unlink returns tasks that take leases from their inodes, sessions and timers. They may all run at once, and Fetch sees nothing of them.
-func (t *Tables) Unlink(expiries []Expiry, parts int) []func() {
-	return append(byStripe(expiries, parts, func(e *Expiry) uint64 { return e.inode }, t.leaveInodes),
-		func() { t.leaveSessions(expiries) },
-		func() { t.leaveWheel(expiries) })
-}
-
-// Drop returns tasks that delete the records of unlinked leases. They may all run at once.
-func (t *Tables) Drop(expiries []Expiry, parts int) []func() {
-	return byStripe(expiries, parts, func(e *Expiry) uint64 { return e.Number }, func(own []Expiry) {
-		inStages(len(own),
-			func(i int) { warm.ObjectToWrite(t.lockOf(own[i].Number)) },
-			func(i int) { t.putLease(own[i].Number, lease{}) })
-	})
-}
-
-// byStripe returns a task for each part of the stripes.
-func byStripe(expiries []Expiry, parts int, major func(*Expiry) uint64, do func([]Expiry)) []func() {
-	if parts == 1 {
-		return []func(){func() { do(expiries) }}
-	}
-	tasks := make([]func(), parts)
-	for part := range tasks {
-		tasks[part] = func() {
-			own := make([]Expiry, 0, 2*len(expiries)/parts)
-			for i := range expiries {
-				if int(major(&expiries[i])%stripes)*parts/stripes == part {
-					own = append(own, expiries[i])
-				}
-			}
-			do(own)
-		}
-	}
-	return tasks
+// Expire deletes the leases.
+func (t *Tables) Expire(expiries []Expiry) {
+	t.leaveInodes(expiries)
+	t.leaveSessions(expiries)
+	t.leaveWheel(expiries)
+	inStages(len(expiries),
+		func(i int) { warm.ObjectToWrite(t.lockOf(expiries[i].Number)) },
+		func(i int) { t.putLease(expiries[i].Number, lease{}) })
 }
 
 func (t *Tables) leaveInodes(all []Expiry) {
