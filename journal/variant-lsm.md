@@ -24,7 +24,7 @@ Checkpoints, which come sorted, went through a skip list. In a cell, compaction 
 
 ## The tree
 
-A checkpoint becomes a sorted run in memory, a flush merges those into a run on the disk, and a run is merged with all newer ones once they weigh 80% of it, or 50% if it is the oldest, and there are enough of them.
+A checkpoint becomes a sorted run in memory, a flush merges those into a run on the disk, and about eight runs of like size are merged into one ("Fewer bytes", below).
 A merge replaces its inputs a table at a time and hides what it has passed behind a floor, so it needs little spare room and resumes after a restart.
 A resync's batches go straight into the oldest run: with 20 million files `BenchmarkStandby` loaded 2.7 million a second and scanned 6.9 million,
 and then no checkpoint of 21,000 writes took over 14 ms.
@@ -332,14 +332,78 @@ Wrong guesses:
 
 Freeing was not timed, and the gate was not run. A session's records are a list by slot, so freeing one of a thousand still moves the later ones, as putting one always has.
 
+## Fewer bytes
+
+The logs' syncs queued behind the stores' writes, so the aim was 90 bytes an operation on `ingest` and 230 on `sweep`. **It was missed: they fell by 35 to 45%, to 148 and 268.**
+Short runs of a cell had shown 137 and 271 before the change, but had not reached their merges.
+
+The gate's checkpoints were recorded for ten minutes, with a tenth of the files, sessions and rate. They were replayed under `testing/synctest` into a store with a tenth of the memory,
+and every byte that it wrote was counted. Each figure is one run. The least rates of flushes and merges were not scaled.
+
+| Bytes an operation, with a memory that stands for | `ingest`: 7 GiB | 2 GiB | 400 MiB | `sweep`: 7 GiB | 2 GiB | 400 MiB |
+|---|---|---|---|---|---|---|
+| Before | 227 | 268 | 410 | 453 | 598 | 873 |
+| All below, with 5% of the spare room for the tree `aside` and 28% for `files` | 148 | 167 | 256 | 295 | 348 | 540 |
+| With 16% and 23% | 148 | 148 | not run | 268 | 329 | not run |
+
+The changes of the second row were measured only together. The format is the same.
+
+- **Buffers borrow the room that filters leave.** A quarter of the memory is kept for filters, which need little of it until the store is large. The cap of 4 GiB is gone.
+  Blocks in memory lie in slabs, so the collector sees one object for about 330 of them.
+- **A flush comes every 25 s, not 15,** at a time of the wall clock that follows `Phase`. The mark lagged by 26 s at most. Applying 38 s of the rated load again took about 6 s of processor time,
+  and 3 to 6 s of wall time on four busy cores, so the period cannot grow.
+- **Merges take eight like runs.** The old rule waited for eight inputs too, but then took in every older run that the newer ones matched by 80%, so a byte was written again at each doubling.
+  Now they must outweigh it 6.4 times. By weights alone (`TestMergesStayRareInALargeTree`), a byte is written 1.95 times above 1.5 GiB, 3.8 above 15 and 4.6 above 36, with at most 20 runs.
+  No store of that size was run, and one of over 4 GiB used to be kept to about eight runs, so its lookups and listings may have become dearer.
+- **A flush no longer stops the merges in memory.** It may now be slowed for seconds, and lookups would have had four more runs to pass for each.
+- **Every write, sync and freeing goes through the `Writer`.** The pressure is the nearest of three bounds: memory, stored runs, and the age of a flush.
+
+`TestAPowerCutAtEveryStep` fails if any one of the four syncs of a flush is left out, or if a flush claims a checkpoint that came after it began. It was written after the change.
+
+**The limit.** Checkpoints bring 139 and 201 bytes an operation. The live tables, which are a third of that on `ingest`, cost only 5 and 3 on the disk. What is left is mostly names and digests, which the generator draws at random.
+By estimate, flushes alone write about 70 and 135. A tree that bounds its runs merges each byte at least once, which makes 140 and 270. Less would only put merges off.
+
+Wrong guesses:
+
+- **That deletions of short-lived leases were worth keeping out of the files.** The whole tree `live` wrote only 12 bytes an operation before any change.
+- **That the tree `aside` was small.** On `sweep` every overwritten file goes to the trash, which is 56 of the 201 bytes, and that tree wrote more than `files`.
+  The trash is never updated, so a tree of its own with rarer merges is the next thing to try. That is a new format.
+
+Files are not reused, and nothing is compressed. Neither was tried.
+
+## Expiries in a batch, and on threads
+
+The serial stage sets a cell's ceiling, and the plan was to apply leases and expiries in parallel. **Threads gained nothing. The batch that they needed halved an expiry's cost.**
+
+A round's expiries commute. Each changes an inode's chain, a session's list, the wheel, the history and the table of leases, and those share nothing. So each structure takes all of them in a loop of its own,
+with no transaction for each. In commit 78c7e1ec the loops ran side by side, two of them cut by stripe, and a test showed the same bytes as the model's on 1, 2, 3 and 8 threads, under the race detector too.
+
+| ns of `Apply` for an expiry in `BenchmarkExpiries`, three runs on 32 quiet cores | Rounds of 128 | 512 | 2,048 |
+|---|---|---|---|
+| One at a time | 2,744; 2,690; 2,968 | 2,463; 2,590; 2,478 | 2,313; 1,786; 1,927 |
+| The batch | 1,602; 1,875; 1,401 | 1,539; 1,213; 1,121 | 861; 1,000; 1,106 |
+| The batch on four threads | 1,823; 2,510; 2,019 | 1,225; 1,371; 1,288 | 947; 877; 1,040 |
+
+The benchmark's rounds hold nothing else, and it stores each, so its figures are higher than a cell's. In a replay of `leases` on busy cores, in two pairs, decisions fell by 26 and 16%, and `Apply` by 2 and 11%.
+The likely reasons why threads lose are that a whole batch takes a millisecond or two and needs two wake-ups, that finding the leases and encoding the changes stay serial, and that helpers take the sessions out of the serial stage's cache.
+
+Grants were not built. By a profile of that replay, only about 13% of `Apply` could leave the serial stage with them, since checking a grant has to load its session and its inode anyway.
+No counter of the rules was in the way.
+
+Wrong guesses:
+
+- **That the wheel and the sessions' lists, which no reply reads, were worth a thread.** They are about 8% of `Apply`.
+- **That a busy machine could judge threads.** One run there showed 2,798 ns against 1,652 for four, which the quiet one did not repeat.
+
 ## What still misses
 
+- Plans and reads on `rearrange` are as dear as they were. In a replay on busy cores, listings were 23% of a seat's time, lookups in the tree 10%, and walks 9%.
 - The purge and the exchange passed in the last run at 100 million files, but took 0.6 to 2.5 ms, and 65 to 120 µs, in six before it. At 1 million they take 0.5 ms and 29 µs. The gate counts the whole process, and flushes
   just before it measures. In the one run that looked, two or three merges were under way, and the exchange's wall time was 33 µs. Gentler pacing of large merges did not cure it.
 - At 200 million files, from cold and just after the fill, `ingest` held only 94,000 operations a second, with the serial stage 0.47 busy. That run was not profiled, and came before the last change to the pacing.
 - Directories cost a standby about 110 bytes each and their names, until they fill a twelfth of the memory. At 10 million files, drawn workloads 4, 101 and 103 took 5.2 to 7.5 bytes of memory a file.
   Long names are stored as they are, and 101 and 103 took 171 and 157 bytes of disk.
-- The disk figure is that of a fresh fill. Old values may add a half before the oldest run is merged, and more while that goes on. A page costs a read for each run that has some of its directory, so one that is written to all the time costs more than three.
+- The disk figure is that of a fresh fill. Old values may add a half before the oldest run is merged, or as much again in a tree of under 4 GiB, or seven flushes if that is more, and more while that goes on. A page costs a read for each run that has some of its directory, so one that is written to all the time costs more than three.
 - The *first* scan over a long stretch of deletions still steps over all of them, about 70 ns each, and so is not bounded by 2 ms. Gaps are lost with the machine, and past 32,768 of them.
 - Indexes, about 0.4 bytes a file, always stay in memory, and so are not bounded by `MemoryBytes`. Filters are: past a quarter of it, the oldest run does without, and a missing name costs a read.
 - With every live table at its limit at once those took 1.1 GB, before they became open tables.
