@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"ledgerline/internal/core/variant"
+	"ledgerline/internal/variant/lsm/live"
 	"ledgerline/internal/variant/model"
 	"ledgerline/meta"
 )
@@ -69,7 +70,7 @@ func (r *rivals) round(decisions []variant.Timer, requests []meta.Request) (repl
 }
 
 // TestABatchOfExpiriesEqualsTheModel has few inodes and sessions, so that many of a round's expiries are neighbours.
-// Exclusive leases then show what is left on an inode, and the purges of closed sessions what is left in those.
+// Exclusive leases then show what is left on an inode, and the quota what is left in the sessions.
 func TestABatchOfExpiriesEqualsTheModel(t *testing.T) {
 	const files, rounds, grants = 150, 16, 250
 	r := newRivals(t)
@@ -108,6 +109,12 @@ func TestABatchOfExpiriesEqualsTheModel(t *testing.T) {
 				exclusive++
 			}
 		}
+	}
+	r.leaseTime += 900
+	r.round(r.machine.Fired(time.Duration(r.leaseTime)*time.Millisecond, 1<<20, nil), nil)
+	left := r.machine.(*machine).history.Live().Total(live.Leases)
+	if left != 0 {
+		t.Errorf("%d leases are still counted after all have expired", left)
 	}
 	if expired < rounds*grants/4 || exclusive < rounds {
 		t.Errorf("only %d leases expired, and %d exclusive ones were granted", expired, exclusive)
