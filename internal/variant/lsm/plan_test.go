@@ -4,13 +4,14 @@ import (
 	"testing"
 
 	"ledgerline/internal/core/variant"
+	"ledgerline/internal/daemon/background"
 	"ledgerline/internal/daemon/pagecache"
 	"ledgerline/meta"
 )
 
 // bench runs rounds of the superuser's writes on a store of its own.
 type bench struct {
-	*testing.T
+	testing.TB
 	store   variant.Store
 	machine variant.Machine
 	reader  *pagecache.Reader
@@ -26,12 +27,12 @@ type planned struct {
 	plan  variant.Plan
 }
 
-func newBench(t *testing.T) *bench {
-	b := &bench{T: t}
+func newBench(t testing.TB) *bench {
+	b := &bench{TB: t}
 	dir := t.TempDir()
 	b.reader = pagecache.New(dir)
 	var err error
-	b.store, err = Open(variant.Options{Dir: dir, MemoryBytes: 256 << 20, Reader: b.reader})
+	b.store, err = Open(variant.Options{Dir: dir, MemoryBytes: 256 << 20, Reader: b.reader, Writer: background.Alone()})
 	b.check(err)
 	b.machine, err = b.store.Start(0, 0)
 	b.check(err)
