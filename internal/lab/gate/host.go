@@ -53,7 +53,12 @@ func must[T any](value T, err error) T {
 
 func (h *host) now() time.Duration { return time.Since(h.began) }
 
-func (h *host) openStore() { h.store = must(h.open(h.options)) }
+func (h *host) openStore() {
+	h.store = must(h.open(h.options))
+	if converter, converts := h.store.(variant.Converter); converts {
+		check(converter.Switched(meta.NewestRules))
+	}
+}
 
 func (h *host) start() { h.machine = must(h.store.Start(h.LeaseTime, h.now())) }
 

@@ -35,7 +35,7 @@ func testCrash(t *testing.T, v Variant, history []checkpoint) {
 		for _, c := range history {
 			k.must("model", k.mirror.Apply(c.number, c.changes))
 			if c.number > k.oldest {
-				k.must("Apply, after a crash", k.store.Apply(c.number, c.changes))
+				k.must("Apply, after a crash", k.give(c))
 			}
 			if c.number >= k.newest {
 				k.last = c
@@ -53,7 +53,7 @@ func applyUntilKilled(k *manager, history []checkpoint) {
 	k.open()
 	for i, c := range history {
 		if c.number > k.oldest {
-			k.must("Apply", k.store.Apply(c.number, c.changes))
+			k.must("Apply", k.give(c))
 		}
 		oldest, newest := k.store.Marks()
 		fmt.Println("applied", c.number, oldest, newest)

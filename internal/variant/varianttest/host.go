@@ -319,7 +319,7 @@ func (h *host) beginStoring(rounds int) {
 		changes = append(changes, s.results.Changes)
 	}
 	last := &h.applied[rounds-1].round
-	c := checkpoint{h.last.number + 1 + last.Number%2, record.Merge(changes...), last.Number, last.LeaseTime}
+	c := checkpoint{h.last.number + 1 + last.Number%2, record.Merge(changes...), last.Number, last.LeaseTime, last.Rules}
 	done := make(chan error, 1)
 	h.storing = done
 	go func() {

@@ -12,6 +12,7 @@ import (
 	"ledgerline/internal/daemon/background"
 	"ledgerline/internal/daemon/pagecache"
 	"ledgerline/internal/variant/model"
+	"ledgerline/meta"
 )
 
 // checkpoint is the changes of the rounds up to one.
@@ -20,6 +21,8 @@ type checkpoint struct {
 	changes   record.Batch
 	round     uint64
 	leaseTime uint64
+	// rules is 0 for one that says nothing of them, as in an import.
+	rules meta.Rules
 }
 
 // manager owns a variant's store, and checks it against the model's. Methods
@@ -106,7 +109,19 @@ func (k *manager) checkMarks() error {
 func (k *manager) apply(c checkpoint) error {
 	k.kept = append(k.kept, c)
 	k.last = c
-	return errors.Join(k.mirror.Apply(c.number, c.changes), k.store.Apply(c.number, c.changes), k.checkMarks())
+	return errors.Join(k.mirror.Apply(c.number, c.changes), k.give(c), k.checkMarks())
+}
+
+// give tells the store a checkpoint's rules first, as the host does, so that each of its formats is tried.
+func (k *manager) give(c checkpoint) error {
+	converter, converts := k.store.(variant.Converter)
+	if converts && c.rules != 0 {
+		err := converter.Switched(c.rules)
+		if err != nil {
+			return err
+		}
+	}
+	return k.store.Apply(c.number, c.changes)
 }
 
 func (k *manager) flush() {
@@ -121,7 +136,7 @@ func (k *manager) reopen() {
 	k.close()
 	k.open()
 	for _, c := range k.kept {
-		k.must("Apply, again after Open", k.store.Apply(c.number, c.changes))
+		k.must("Apply, again after Open", k.give(c))
 	}
 }
 

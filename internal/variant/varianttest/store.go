@@ -44,7 +44,10 @@ func makeHistory(t *testing.T) (history []checkpoint) {
 		for range 8 {
 			changes = append(changes, g.step().results.Changes)
 		}
-		history = append(history, checkpoint{number: uint64(3*i + 1), changes: record.Merge(changes...)})
+		history = append(history, checkpoint{number: uint64(3*i + 1), changes: record.Merge(changes...), rules: meta.NewestRules})
+	}
+	for i := range len(history) / 3 {
+		history[i].rules = meta.OldestRules
 	}
 	return history
 }
