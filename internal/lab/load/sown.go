@@ -48,16 +48,47 @@ type sownFiles struct {
 }
 
 // NewSown returns the namespace of a share, counted from 0, of a cluster that was sown by a plan.
-// Its time and memory do not depend on the number of files.
+// Beyond sampledFiles, its time and memory do not depend on the number of files.
 func NewSown(plan sow.Plan, index int) *Namespace {
+	if plan.Namespace.Files <= sampledFiles {
+		return newTabled(plan, index)
+	}
+	return newUntabled(plan, index)
+}
+
+func newShare(plan sow.Plan, index int) (*Namespace, *sown) {
 	share := plan.Share(index)
 	ns := newNamespace(Plan{plan.Namespace, plan.Seed, share.Prefix()}, share.Speller)
-	ns.sown = &sown{share: share, sampled: sampledFiles}
-	ns.sown.dirs = newSparse[atomic.Pointer[dir]](share.Dirs())
-	ns.sown.hasHeir, ns.sown.isChanged = newMarks(share.Files()), newMarks(share.Files())
-	ns.tree = ns.sown
-	ns.files.skip(share.Files())
-	ns.dirs.skip(share.Dirs())
+	s := &sown{share: share, sampled: sampledFiles}
+	ns.tree = s
+	return ns, s
+}
+
+// newTabled writes the whole share into the tables, as a fill would have. Those can be
+// fetched ahead, whereas each look into a sparse namespace is a chain of cache misses.
+func newTabled(plan sow.Plan, index int) *Namespace {
+	ns, s := newShare(plan, index)
+	ns.files.extend(s.share.Files())
+	ns.spots.extend(s.share.Files())
+	ns.dirs.extend(s.share.Dirs())
+	for id := range dirID(s.share.Dirs()) {
+		files := s.describe(id, ns.dir(id))
+		for i := files.First; i < files.End(); i++ {
+			*ns.files.at(i) = s.fileIn(id, i)
+			ns.spots.at(i).Store(i)
+		}
+	}
+	return ns
+}
+
+// newUntabled remembers only what a run touches.
+func newUntabled(plan sow.Plan, index int) *Namespace {
+	ns, s := newShare(plan, index)
+	ns.sown = s
+	s.dirs = newSparse[atomic.Pointer[dir]](s.share.Dirs())
+	s.hasHeir, s.isChanged = newMarks(s.share.Files()), newMarks(s.share.Files())
+	ns.files.skip(s.share.Files())
+	ns.dirs.skip(s.share.Dirs())
 	return ns
 }
 
@@ -85,7 +116,7 @@ func (ns *Namespace) TakeShare(ctx context.Context, conn Conn) error {
 	return nil
 }
 
-// hasFile and hasDir are false in a namespace that was filled, where s is nil.
+// hasFile and hasDir are false in a namespace that is not sparse, where s is nil.
 func (s *sown) hasFile(id fileID) bool { return s != nil && uint32(id) < s.share.Files() }
 func (s *sown) hasDir(id dirID) bool   { return s != nil && uint32(id) < s.share.Dirs() }
 
@@ -96,7 +127,7 @@ func (s *sown) hold(id fileID) *file {
 	if s.isChanged.has(uint32(id)) {
 		f = files.changed[id]
 	} else {
-		f = file{inode: uint32(s.share.FileNumber(uint32(id))), dir: s.homeOf(uint32(id)), state: present}
+		f = s.fileIn(s.homeOf(uint32(id)), uint32(id))
 	}
 	files.held, files.was = f, f
 	return &files.held
@@ -125,14 +156,25 @@ func (s *sown) changedFiles() (ids []fileID) {
 func (s *sown) dir(id dirID) *dir {
 	known := s.dirs.at(uint32(id))
 	if known.Load() == nil {
-		shape := s.share.Dir(uint32(id))
-		d := &dir{depth: uint16(shape.Depth), volume: uint8(shape.Volume)}
-		d.inode.Store(meta.InCell(s.share.Cell(shape.Volume), s.share.DirNumber(uint32(id))))
-		d.entries.Store(int32(shape.Subdirs.Count + shape.Files.Count))
-		d.moveTo(place{dir: dirID(shape.Parent)})
+		d := new(dir)
+		s.describe(id, d)
 		known.CompareAndSwap(nil, d)
 	}
 	return known.Load()
+}
+
+// describe fills in a directory as it was sown, and returns its files.
+func (s *sown) describe(id dirID, d *dir) sow.Run {
+	shape := s.share.Dir(uint32(id))
+	d.depth, d.volume = uint16(shape.Depth), uint8(shape.Volume)
+	d.inode.Store(meta.InCell(s.share.Cell(shape.Volume), s.share.DirNumber(uint32(id))))
+	d.entries.Store(int32(shape.Subdirs.Count + shape.Files.Count))
+	d.moveTo(place{dir: dirID(shape.Parent)})
+	return shape.Files
+}
+
+func (s *sown) fileIn(home dirID, id uint32) file {
+	return file{inode: uint32(s.share.FileNumber(id)), dir: home, state: present}
 }
 
 func (s *sown) occupant(spot uint32) fileID {

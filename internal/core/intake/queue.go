@@ -1,4 +1,4 @@
-package gateway
+package intake
 
 import (
 	"slices"
@@ -11,15 +11,18 @@ import (
 
 // The refusals that a gateway makes before a request has reached its queue. Disks are not enlarged in a moment.
 var (
-	tooManyCalls = meta.Refusal{Cause: meta.TooManyCalls, Wait: 20 * time.Millisecond}
+	TooManyCalls = meta.Refusal{Cause: meta.TooManyCalls, Wait: 20 * time.Millisecond}
 	disksFull    = meta.Refusal{Cause: meta.DisksFull, Wait: time.Second}
 )
 
-var keepsChanging = meta.Refusal{Cause: meta.KeepsChanging, Wait: 20 * time.Millisecond}
+// KeepsChanging ends a request that has lost too many races.
+var KeepsChanging = meta.Refusal{Cause: meta.KeepsChanging, Wait: 20 * time.Millisecond}
+
+var slowHolder = meta.Refusal{Cause: meta.OverPace, Wait: time.Second}
 
 // queuedCall is a client's request, or a step of a follow-up, on its way through the fair queue.
 type queuedCall struct {
-	who        *identity
+	who        *Conn
 	request    voter.Request
 	ofFollowUp bool
 }
@@ -33,48 +36,53 @@ func (c *queuedCall) cost() flow.Cost {
 	return cost
 }
 
+// asksForLease reports whether a call is one that its client can do without.
+func (c *queuedCall) asksForLease() bool {
+	return c.request.Op == meta.OpCache || c.request.Op == meta.OpRenewCache
+}
+
 // enqueue sends a call on, or has it wait for its caller's turn.
-func (g *gateway) enqueue(call queuedCall) {
-	if call.asksForLease() && g.ticks < call.who.account.uncachedUntil {
-		g.Refuse(call, slowHolder.Reply())
+func (in *Intake) enqueue(call queuedCall) {
+	if call.asksForLease() && in.ticks < call.who.account.UncachedUntil {
+		in.Refuse(call, slowHolder.Reply())
 		return
 	}
 	name, cost := &call.who.account.turns, call.cost()
-	if g.queue.Passes(name, cost) {
-		g.Pass(call)
+	if in.queue.Passes(name, cost) {
+		in.Pass(call)
 		return
 	}
 	if call.asksForLease() {
-		g.Refuse(call, flow.CellFull) // these are shed first, since their clients can do without
+		in.Refuse(call, flow.CellFull) // these are shed first, since their clients can do without
 		return
 	}
-	if reply := g.queue.Sheds(name, cost); reply != nil {
-		g.Refuse(call, reply)
+	if reply := in.queue.Sheds(name, cost); reply != nil {
+		in.Refuse(call, reply)
 		return
 	}
 	call.request.Call = slices.Clone(call.request.Call) // or it would keep its whole frame in memory
-	g.queue.Hold(name, cost, call)
+	in.queue.Hold(name, cost, call)
 }
 
 // Pass implements flow.Outlet.
-func (g *gateway) Pass(call queuedCall) {
+func (in *Intake) Pass(call queuedCall) {
 	switch {
 	case call.ofFollowUp:
-		g.vote(call.who, call.request)
+		in.vote(call.who, call.request)
 	case call.request.Op.IsBulky():
-		g.submitBulky(call.who, call.request)
+		in.submitBulky(call.who, call.request)
 	default:
-		g.submitNow(call.who, call.request)
+		in.dispatch(call.who, call.request)
 	}
 }
 
 // Refuse implements flow.Outlet.
-func (g *gateway) Refuse(call queuedCall, reply []byte) {
-	if codeOf(reply) == meta.NoMajority {
-		g.turnedAway++
+func (in *Intake) Refuse(call queuedCall, reply []byte) {
+	if CodeOf(reply) == meta.NoMajority {
+		in.turnedAway++
 	} else {
-		g.overQuota.Add(1)
-		call.who.spendIdle(1)
+		in.overQuota.Add(1)
+		call.who.client.ChargeRefusal()
 	}
 	call.request.To.Deliver(call.request.Tag, reply)
 }
