@@ -48,11 +48,6 @@ type state struct {
 	failure error
 }
 
-func (s *state) Marks() (oldest, newest uint64) {
-	mark := s.Mark()
-	return mark, mark
-}
-
 func (s *state) Apply(checkpoint uint64, changes record.Batch) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -9,6 +9,7 @@ import (
 
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/variant"
+	"ledgerline/internal/daemon/background"
 	"ledgerline/internal/daemon/pagecache"
 	"ledgerline/internal/lab/gate"
 	"ledgerline/internal/variant/btree/rules"
@@ -16,7 +17,16 @@ import (
 	"ledgerline/meta"
 )
 
-func TestConformance(t *testing.T) { varianttest.Run(t, Open) }
+// switched opens a store as in a cell that follows the newest rules. The tests of package store cover the older format.
+func switched(options variant.Options) (variant.Store, error) {
+	store, err := Open(options)
+	if err != nil {
+		return nil, err
+	}
+	return store, store.(variant.Converter).Switched(meta.NewestRules)
+}
+
+func TestConformance(t *testing.T) { varianttest.Run(t, switched) }
 
 // The suite's rounds are mostly too small to be shared out, so here every one is.
 func TestLanesChangeNoResult(t *testing.T) {
@@ -44,7 +54,7 @@ func roundOf(number uint64, requests ...meta.Request) *variant.Round {
 func TestAPlanFollowsARenameThatIsOnlyPlanned(t *testing.T) {
 	dir := t.TempDir()
 	reader := pagecache.New(dir)
-	options := variant.Options{Dir: dir, MemoryBytes: 64 << 20, Reader: reader}
+	options := variant.Options{Dir: dir, MemoryBytes: 64 << 20, Reader: reader, Writer: background.Alone()}
 	making := []meta.Request{{Op: meta.OpMkdir, Path: "old"}}
 	var removing []meta.Request
 	for i := range 500 {
@@ -76,7 +86,7 @@ func TestAPlanFollowsARenameThatIsOnlyPlanned(t *testing.T) {
 	}
 }
 
-func BenchmarkGate(b *testing.B) { gate.Run(b, Open) }
+func BenchmarkGate(b *testing.B) { gate.Run(b, switched) }
 
 // The suite seldom deletes enough neighbours to make a gap. Here runs of them go, single names come
 // back among them, and views of every age list the directory, with plans of every age.
@@ -92,7 +102,7 @@ func TestListingsOverManyDeletionsAreTrueToTheirView(t *testing.T) {
 	}
 	random := rand.New(rand.NewPCG(1, 1))
 	dir := t.TempDir()
-	store := must(Open(variant.Options{Dir: dir, MemoryBytes: 64 << 20, Reader: pagecache.New(dir)}))
+	store := must(Open(variant.Options{Dir: dir, MemoryBytes: 64 << 20, Reader: pagecache.New(dir), Writer: background.Alone()}))
 	defer store.Close()
 	machine := must(store.Start(0, 0))
 	defer machine.Stop()

@@ -5,6 +5,7 @@ import (
 
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/variant"
+	"ledgerline/internal/daemon/background"
 	"ledgerline/internal/daemon/pagecache"
 	"ledgerline/internal/variant/btree/store"
 )
@@ -30,7 +31,7 @@ func TestACursorEndsWhereAPageStopsBetweenGroups(t *testing.T) {
 	}
 	dir := t.TempDir()
 	reader := pagecache.New(dir)
-	options := variant.Options{Dir: dir, MemoryBytes: 64 << 20, Reader: reader}
+	options := variant.Options{Dir: dir, MemoryBytes: 64 << 20, Reader: reader, Writer: background.Alone()}
 	tree := must(store.Open(options))
 	must(0, tree.Load(records))
 	must(0, tree.Close())

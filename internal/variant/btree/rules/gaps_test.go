@@ -8,6 +8,7 @@ import (
 
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/variant"
+	"ledgerline/internal/daemon/background"
 	"ledgerline/internal/daemon/pagecache"
 	"ledgerline/internal/variant/btree/store"
 	"ledgerline/meta"
@@ -24,7 +25,7 @@ type bench struct {
 
 func newBench(t testing.TB) *bench {
 	dir := t.TempDir()
-	tree := must(store.Open(variant.Options{Dir: dir, MemoryBytes: 64 << 20, Reader: pagecache.New(dir)}))
+	tree := must(store.Open(variant.Options{Dir: dir, MemoryBytes: 64 << 20, Reader: pagecache.New(dir), Writer: background.Alone()}))
 	m := NewMachine(tree, NewLedger(), Config{Routes: 64, Lanes: 1, MinAhead: 256}, 0, 0)
 	t.Cleanup(func() {
 		m.Stop()

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -14,25 +15,50 @@ type branch struct {
 	low      []byte
 	contents atomic.Pointer[contents]
 
+	// patchReads counts the reads of ranges that its patches have cost since it last had none.
+	patchReads atomic.Int64
+
 	// The tree's lock guards these.
 
-	// oldest and newest are when the buffer took its first change and its last.
-	oldest, newest time.Time
+	// oldest is when the buffer took its first change.
+	oldest time.Time
+	// slot is its place on the wheel.
+	slot int
+	// isUnsaved says that the buffer has changes which the spool lacks. They all came after the checkpoint savedThrough.
+	isUnsaved    bool
+	savedThrough uint64
+	spooled      spooling
+	// isOnWheel, isDue and isToBeSpooled say that it is in those lists of the tree.
+	isOnWheel, isDue, isToBeSpooled bool
+	// dueSince is the tree's laps when it became due.
+	dueSince float64
 	// draining is set while a drain has the branch, and for good once it has left the level.
 	draining bool
 	hasLeft  bool
-	spooled  spooling
 }
+
+// maxLayers bounds the reads that a range takes in one branch.
+const maxLayers = 6
 
 // contents are a branch's records at one moment. They never change.
 type contents struct {
-	// extent is nil if there are no leaves.
-	extent *extent
+	// The first depth of the stack are its layers. The lowest is the base, and each other a patch, which overrides those below.
+	depth  int
+	stack  [maxLayers]*extent
 	buffer buffer
 }
 
-func newBranch(low []byte, c contents, now time.Time) *branch {
-	b := &branch{low: low, oldest: now, newest: now}
+func (c *contents) layers() []*extent { return c.stack[:c.depth] }
+
+func (c *contents) patches() []*extent { return c.stack[min(1, c.depth):c.depth] }
+
+func (c *contents) push(e *extent) {
+	c.stack[c.depth] = e
+	c.depth++
+}
+
+func newBranch(low []byte, c contents) *branch {
+	b := &branch{low: low, slot: rand.IntN(wheelSlots)}
 	b.contents.Store(&c)
 	return b
 }
@@ -43,26 +69,30 @@ func (b *branch) take(changes record.Batch, s secret, now time.Time) int64 {
 	if len(old.buffer.order) == 0 {
 		b.oldest = now
 	}
-	b.newest = now
 	kept := old.buffer
 	// A drain tells the changes that it has missed by where they lie in the log.
 	if !b.draining && kept.isWorthCompacting(len(changes)) {
 		kept, b.spooled.logBytes = kept.compacted(len(changes), b.spooled.logBytes)
 		// Under a new name little is written twice, and Open is spared all that the spool has under the old.
 		if b.spooled.logBytes < len(kept.log)/2 {
-			b.spooled = spooling{}
+			b.spooled.isStale = true
 		}
 	}
-	grown := kept.with(changes, s)
-	b.contents.Store(&contents{extent: old.extent, buffer: grown})
-	return grown.memory() - old.buffer.memory()
+	grown := *old
+	grown.buffer = kept.with(changes, s)
+	b.contents.Store(&grown)
+	return grown.buffer.memory() - old.buffer.memory()
 }
 
 // endsBefore reports whether the branch is known to have no key as high as the first of a batch, nor a low key that high.
 func (b *branch) endsBefore(changes record.Batch) bool {
 	first, _, _ := changes.Next()
 	c := b.contents.Load()
+	for _, e := range c.layers() {
+		if e.lastKey == nil || bytes.Compare(e.lastKey, first.Key) >= 0 {
+			return false
+		}
+	}
 	position, _ := c.buffer.seek(0, first.Key)
-	leavesEnd := c.extent == nil || c.extent.lastKey != nil && bytes.Compare(c.extent.lastKey, first.Key) < 0
-	return leavesEnd && position == len(c.buffer.order) && !bytes.Equal(b.low, first.Key)
+	return position == len(c.buffer.order) && !bytes.Equal(b.low, first.Key)
 }

@@ -46,6 +46,8 @@ func (b *buffer) leadOf(key []byte) uint32 {
 
 func (b *buffer) memory() int64 { return int64(cap(b.log) + 8*cap(b.order) + 8*len(b.filter)) }
 
+func (b *buffer) liveBytes() int { return max(len(b.log)-b.deadBytes, 0) }
+
 func (b *buffer) at(i int) record.Change {
 	change, _, _ := b.log[b.order[i].offset:].Next()
 	return change
@@ -250,7 +252,7 @@ func (b *buffer) isWorthCompacting(moreBytes int) bool {
 // compacted returns the buffer without what has been superseded, and with room for more than so many bytes.
 // The changes that came before the log had a given length stay in front of the others, and it says where they now end.
 func (b buffer) compacted(moreBytes, frontBytes int) (next buffer, frontEnd int) {
-	liveBytes := max(len(b.log)-b.deadBytes, 0)
+	liveBytes := b.liveBytes()
 	// One whose few records keep changing would otherwise be copied at every checkpoint.
 	roomBytes := max(liveBytes/logGrowth, min(b.deadBytes, liveBytes))
 	next = b

@@ -9,12 +9,13 @@ import (
 	"time"
 
 	"ledgerline/internal/core/record"
+	"ledgerline/meta"
 )
 
 // A spool that is given only a buffer's news must still add up to the buffer, however often that is compacted.
 func TestCompactingKeepsTrackOfWhatIsSpooled(t *testing.T) {
 	random := rand.New(rand.NewPCG(2, 2))
-	b := newBranch(nil, contents{}, time.Time{})
+	b := newBranch(nil, contents{})
 	var all, spool record.Batch
 	keptNames := 0
 	for step := range 3000 {
@@ -25,7 +26,8 @@ func TestCompactingKeepsTrackOfWhatIsSpooled(t *testing.T) {
 		all = append(all, batch...)
 		before := b.spooled
 		b.take(batch, secret{}, time.Time{})
-		if b.spooled.name == 0 {
+		if b.spooled.name == 0 || b.spooled.isStale {
+			b.spooled = spooling{}
 			spool = nil
 		} else if b.spooled != before {
 			keptNames++
@@ -52,6 +54,7 @@ func TestTheMemoryOfIndexesIsCountedThroughDrainsAndReopening(t *testing.T) {
 	for turn := range uint64(2) {
 		tree, err := Open(optionsFor(t, dir))
 		check(t, err)
+		check(t, tree.Switched(layeredRules-1+meta.Rules(turn)))
 		for checkpoint := range uint64(15) {
 			check(t, tree.Apply(15*turn+checkpoint+1, want.change(random, 40_000)))
 		}
@@ -63,7 +66,9 @@ func TestTheMemoryOfIndexesIsCountedThroughDrainsAndReopening(t *testing.T) {
 		check(t, tree.Close())
 		var indexedBytes int64
 		for b := range tree.level.Load().all() {
-			indexedBytes += b.contents.Load().extent.memory()
+			for _, e := range b.contents.Load().layers() {
+				indexedBytes += e.memory()
+			}
 		}
 		if indexedBytes == 0 || tree.indexedBytes != indexedBytes {
 			t.Errorf("%d bytes are counted, but the indexes have %d", tree.indexedBytes, indexedBytes)

@@ -2,104 +2,207 @@ package store
 
 import (
 	"cmp"
-	"time"
+	"math"
+	"slices"
 )
 
-const (
-	// commitDelay is the longest that a change waits for a commit to begin.
-	commitDelay = 10 * time.Second
-	// minRetiredBytes is the least space that is worth an early commit.
-	minRetiredBytes = 8 << 20
-)
+// minRetiredBytes is the least space that is worth an early commit.
+const minRetiredBytes = 8 << 20
 
-// commitWithin has a commit begin in the background, unless one is to begin sooner.
-func (t *Tree) commitWithin(delay time.Duration) {
-	if t.nextCommit == nil {
-		// The error is kept in failure, for the next caller.
-		t.nextCommit = time.AfterFunc(delay, func() { _ = t.Flush() })
-	} else if delay == 0 && t.nextCommit.Stop() {
-		t.nextCommit.Reset(0)
+// A save adds some buffers' news to the spool. It may then commit, which is to replace the root.
+type save struct {
+	spooled []savedBranch
+	// root is nil if there is no commit. The retired extents are free once it is on disk.
+	root    *root
+	retired []*extent
+}
+
+func (t *Tree) makeSpooled(b *branch) {
+	if !b.isToBeSpooled {
+		b.isToBeSpooled = true
+		t.toSpool = append(t.toSpool, b)
 	}
 }
 
-// retire notes that an extent, or nil, has left the tree. Only a commit can free it, and a commit
-// may write every buffer, so one is brought forward when it would free more than that would cost.
-func (t *Tree) retire(e *extent) {
-	if e != nil {
-		t.retired = append(t.retired, e)
-		t.retiredBlocks += e.blocks
+// startSaving has the spooling and the commit that are wanted made in the background.
+func (t *Tree) startSaving() {
+	if t.isSaving || !t.hasSavingToDo() {
+		return
 	}
-	worthwhileBytes := max(minRetiredBytes, t.bufferedBytes, t.space.fileBlocks()*blockBytes/32)
+	t.isSaving = true
+	t.savingSince = t.wheel.laps
+	go func() {
+		for more := true; more; {
+			// The error is kept in failure, for the next caller.
+			_ = t.save(false)
+			t.mu.Lock()
+			more = t.hasSavingToDo()
+			t.isSaving = more
+			t.savingSince = t.wheel.laps
+			t.press()
+			t.drained.Broadcast()
+			t.mu.Unlock()
+		}
+	}()
+}
+
+func (t *Tree) hasSavingToDo() bool {
+	return (t.wantsCommit || len(t.toSpool) > 0) && !t.closed && t.failure == nil
+}
+
+// retire notes that an extent has left the tree. Only a commit can free it, so
+// one is brought forward when it would free more than that would cost.
+func (t *Tree) retire(e *extent) {
+	t.retired = append(t.retired, e)
+	t.retiredBlocks += e.blocks
+	worthwhileBytes := max(minRetiredBytes, t.space.fileBlocks()*blockBytes/32)
+	if !t.isLayered.Load() {
+		worthwhileBytes = max(worthwhileBytes, t.bufferedBytes)
+	}
 	if t.retiredBlocks*blockBytes >= worthwhileBytes {
-		t.commitWithin(0)
-	} else {
-		t.commitWithin(commitDelay)
+		t.wantsCommit = true
 	}
 }
 
 // Flush commits: when it returns, all that was added before it began would survive a power cut.
 func (t *Tree) Flush() error {
+	t.mu.Lock()
+	t.noteWaiter(+1)
+	t.mu.Unlock()
+	err := t.save(true)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.noteWaiter(-1)
+	return err
+}
+
+// save does what is wanted, or if it is to be whole, spools all that is unsaved and commits.
+func (t *Tree) save(isWhole bool) error {
 	t.committing.Lock()
 	defer t.committing.Unlock()
-	snapshot, retired, err := t.beginCommit()
-	if snapshot == nil {
-		return err
-	}
-	err = t.spool(snapshot.branches)
-	snapshot.reels = t.reels
-	snapshot.serial = t.serial.Load()
-	if err == nil {
-		err = t.disk.syncLeaves()
-	}
-	if err == nil {
-		err = t.disk.replaceRoot(snapshot.write)
-	}
-	if err == nil {
-		err = t.space.reclaim(retired, t.shrink)
+	s := t.beginSave(isWhole)
+	err := t.spool(s.spooled)
+	if err == nil && s.root != nil {
+		err = t.commit(s)
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.failure = cmp.Or(t.failure, err)
-	if err == nil {
-		t.mark = snapshot.mark
+	if err == nil && s.root != nil {
+		t.oldest = s.root.oldest
+		t.newest = s.root.newest
 	}
 	return t.failure
 }
 
-// shrink leaves a store that is in use its room. It would soon need that again, and freeing can cost a disk as much as writing.
-func (t *Tree) shrink(size int64) error {
+func (t *Tree) commit(s save) error {
+	s.root.reels = t.reels
+	s.root.serial = t.serial.Load()
+	err := t.disk.syncLeaves()
+	if err == nil {
+		err = t.disk.replaceRoot(s.root.encode())
+	}
+	if err != nil {
+		return err
+	}
+	t.space.reclaim(s.retired)
+	// A store that is in use keeps its room. It would soon need that again, and freeing can cost a disk as much as writing.
 	if !t.isClosing.Load() {
 		return nil
 	}
-	return t.disk.truncateLeaves(size)
+	return t.space.cutOff(t.disk.truncateLeaves)
 }
 
-// beginCommit returns the root to write, if any, and the extents that are free once it is on disk.
-func (t *Tree) beginCommit() (*root, []*extent, error) {
+func (t *Tree) beginSave(isWhole bool) (s save) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.nextCommit == nil || t.closed || t.failure != nil {
-		return nil, nil, t.failure
+	if t.closed || t.failure != nil {
+		return s
 	}
-	t.nextCommit.Stop()
-	t.nextCommit = nil
-	retired := t.retired
-	beginsAnew := t.isSpoolWasteful()
-	if beginsAnew {
-		retired = append(retired, t.reels...)
-		t.reels = nil
+	commits := isWhole || t.wantsCommit
+	t.wantsCommit = false
+	if commits && !t.isCommitted && (isWhole || !t.isLayered.Load()) {
+		for b := range t.level.Load().all() {
+			// The next Open should find no garbage.
+			b.spooled.isStale = b.spooled.isStale || t.isClosing.Load()
+			t.makeSpooled(b)
+		}
 	}
-	l := t.level.Load()
-	snapshot := &root{mark: t.applied, secret: t.secret, branches: make([]savedBranch, 0, l.count())}
-	for b := range l.all() {
+	s.spooled = t.takeSpooled()
+	if commits && !t.isCommitted {
+		s.root = t.snapshot()
+		s.retired = append(t.retired, t.dropReels(s.root)...)
+		t.retired = nil
+		t.retiredBlocks = 0
+	}
+	return s
+}
+
+// takeSpooled counts as saved the branches that are to be spooled. No commit can come before they are.
+func (t *Tree) takeSpooled() (taken []savedBranch) {
+	for _, b := range t.toSpool {
+		b.isToBeSpooled = false
 		c := b.contents.Load()
-		if len(c.buffer.log) > 0 && (beginsAnew || b.spooled.name == 0) {
+		if b.hasLeft || len(c.buffer.log) == 0 {
+			continue
+		}
+		if b.spooled.name == 0 || b.spooled.isStale {
 			b.spooled = spooling{name: t.serial.Add(1)}
 		}
-		snapshot.branches = append(snapshot.branches, savedBranch{b.low, *c, b.spooled})
+		if b.spooled.logBytes < len(c.buffer.log) {
+			taken = append(taken, savedBranch{b.low, *c, b.spooled})
+			t.isCommitted = false
+		}
 		b.spooled.logBytes = len(c.buffer.log)
+		b.isUnsaved = false
 	}
-	t.retired = nil
-	t.retiredBlocks = 0
-	return snapshot, retired, nil
+	t.toSpool = nil
+	return taken
+}
+
+func (t *Tree) snapshot() *root {
+	l := t.level.Load()
+	r := &root{isLayered: t.isLayered.Load(), oldest: t.applied, newest: max(t.applied, t.newest), secret: t.secret}
+	r.branches = make([]savedBranch, 0, l.count())
+	t.isCommitted = true
+	for b := range l.all() {
+		r.branches = append(r.branches, savedBranch{b.low, *b.contents.Load(), b.spooled})
+		if b.isUnsaved {
+			r.oldest = min(r.oldest, b.savedThrough)
+			t.isCommitted = false
+		}
+	}
+	return r
+}
+
+// dropReels takes out of the spool, and returns, the reels that a root does not need. If the rest are
+// mostly garbage, it has every buffer spooled anew in its turn, which at most doubles what is spooled.
+func (t *Tree) dropReels(r *root) (dropped []*extent) {
+	var firstName uint64 = math.MaxUint64
+	var liveBytes, spoolBytes int64
+	for i := range r.branches {
+		if s := r.branches[i].spooled; s.name != 0 {
+			firstName = min(firstName, s.name)
+			liveBytes += int64(s.logBytes)
+		}
+	}
+	for len(t.reels) > 0 && t.reels[0].serial < firstName {
+		dropped = append(dropped, t.reels[0])
+		t.reels = t.reels[1:]
+	}
+	t.reels = slices.Clone(t.reels)
+	for _, reel := range t.reels {
+		spoolBytes += reel.blocks * blockBytes
+	}
+	if firstName < t.renewedBelow || spoolBytes <= liveBytes*5/2+minRetiredBytes {
+		return dropped
+	}
+	t.renewedBelow = t.serial.Load()
+	for b := range t.level.Load().all() {
+		if b.spooled.name != 0 {
+			b.spooled.isStale = true
+			t.wheel.add(b)
+		}
+	}
+	return dropped
 }

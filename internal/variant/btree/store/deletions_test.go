@@ -16,11 +16,12 @@ func deletionsOf(count int) (batch record.Batch) {
 
 func TestAWhollyDeletedBranchIsHollowHoweverFewItsRecords(t *testing.T) {
 	for _, count := range []int{1, 160, 1000, 5000} {
-		c := contents{extent: &extent{records: count}, buffer: adopt(deletionsOf(count))}
+		c := contents{buffer: adopt(deletionsOf(count))}
+		c.push(&extent{records: count})
 		if !c.isHollow() {
 			t.Errorf("a branch of %d records, all deleted, waits for its drain", count)
 		}
-		c.extent.records *= 2
+		c.stack[0].records *= 2
 		if c.isHollow() {
 			t.Errorf("a branch of %d records, half deleted, is drained at once", 2*count)
 		}

@@ -2,11 +2,12 @@ package store
 
 import (
 	"errors"
-	"io"
 	"math"
 	"os"
 	"path/filepath"
 	"sync"
+
+	"ledgerline/internal/core/variant"
 )
 
 const (
@@ -22,7 +23,7 @@ type disk interface {
 	truncateLeaves(size int64) error
 	syncLeaves() error
 	// replaceRoot is atomic, and durable when it returns.
-	replaceRoot(write func(io.Writer) error) error
+	replaceRoot(frames []byte) error
 	// checkFiles fails with ErrCorrupt if somebody else has deleted, shortened or replaced a file. It may run beside any change.
 	checkFiles() error
 	close() error
@@ -59,8 +60,8 @@ func (s *serialDisk) truncateLeaves(size int64) error {
 
 func (s *serialDisk) syncLeaves() error { return s.change(s.disk.syncLeaves) }
 
-func (s *serialDisk) replaceRoot(write func(io.Writer) error) error {
-	return s.change(func() error { return s.disk.replaceRoot(write) })
+func (s *serialDisk) replaceRoot(frames []byte) error {
+	return s.change(func() error { return s.disk.replaceRoot(frames) })
 }
 
 func (s *serialDisk) checkFiles() error { return s.disk.checkFiles() }
@@ -70,6 +71,7 @@ func (s *serialDisk) close() error { return s.disk.close() }
 // folder is the real disk.
 type folder struct {
 	dir    string
+	writer variant.Writer
 	leaves *os.File
 	left   traces
 }
@@ -86,18 +88,17 @@ func (f *folder) openLeaves() (err error) {
 	return f.syncNames()
 }
 
-// writeLeaves waits for the disk, so that others' syncs never queue behind more than one extent.
 func (f *folder) writeLeaves(blocks []byte, offset int64) error {
 	err := f.beginChange(math.MaxInt64)
 	if err != nil {
 		return err
 	}
-	_, err = f.leaves.WriteAt(blocks, offset)
+	err = f.writer.WriteAt(f.leaves, blocks, offset)
 	if err != nil {
 		return err
 	}
 	f.noteWrite(blocks, offset)
-	return writeBack(f.leaves, offset, len(blocks))
+	return nil
 }
 
 func (f *folder) truncateLeaves(size int64) error {
@@ -105,25 +106,35 @@ func (f *folder) truncateLeaves(size int64) error {
 	if err != nil {
 		return err
 	}
-	return f.leaves.Truncate(size)
+	info, err := f.leaves.Stat()
+	if err != nil {
+		return err
+	}
+	const stepBytes = 1 << 20
+	for left := info.Size(); left > size && err == nil; {
+		left = max(left-stepBytes, size)
+		err = f.writer.InTurn(func() error { return f.leaves.Truncate(left) })
+	}
+	return err
 }
 
-func (f *folder) syncLeaves() error { return f.leaves.Sync() }
+func (f *folder) syncLeaves() error { return f.writer.InTurn(f.leaves.Sync) }
 
 func (f *folder) close() error { return f.leaves.Close() }
 
-func (f *folder) replaceRoot(write func(io.Writer) error) error {
+func (f *folder) replaceRoot(frames []byte) error {
 	path := filepath.Join(f.dir, nextRootName)
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
-	err = write(file)
-	err = errors.Join(err, file.Sync(), file.Close())
+	err = f.writer.WriteAt(file, frames, 0)
+	err = errors.Join(err, f.writer.InTurn(file.Sync), file.Close())
 	if err != nil {
 		return err
 	}
-	err = f.renameRoot()
+	// This frees the blocks of the root before.
+	err = f.writer.InTurn(f.renameRoot)
 	if err != nil {
 		return err
 	}
@@ -135,5 +146,5 @@ func (f *folder) syncNames() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return errors.Join(f.writer.InTurn(dir.Sync), dir.Close())
 }

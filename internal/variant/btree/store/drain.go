@@ -7,35 +7,14 @@ import (
 	"time"
 )
 
-// A drain costs the whole extent, however little the buffer holds, and a buffer costs memory for as
-// long as it waits. The sum is least if each branch is drained when its load (the buffer's share of
-// the extent) times its wait reaches one constant. So a hot branch gathers many changes for each leaf
-// in a short time, a cold one may wait for hours, and no memory is spent where it saves little.
 const (
-	// ripeSeconds is that constant, for as long as the buffers are within their limit.
-	ripeSeconds = 20.0
-	// fullLoad is drained at once, since waiting can save little more of the writing.
-	fullLoad = 4.0
-	// A branch that has gone quiet will gather nothing more, and is drained if it has quietLoad.
-	quietLoad = 1.0 / 16
-	quietTime = 5 * time.Second
-	// requestBytes is what the disk could have transferred for the cost of a drain's two requests.
-	requestBytes = 32 << 10
-	// bulkBytes is more than ordinary writes bring to one branch in a checkpoint.
-	bulkBytes = 1 << 20
-	// maxBufferBytes holds back a resync, whose batches can all fall into one branch.
-	maxBufferBytes = 16 << 20
-	// maxBufferedBytes bounds the spool, which Open must read, however much memory there is.
-	maxBufferedBytes = 512 << 20
-	// Drains that have no hurry rewrite the file at most once in rewriteTime, or else write minPaceBytes a second.
-	// Otherwise a bulk deposit's branches, which all go quiet together, would take the whole disk.
-	rewriteTime  = 256 * time.Second
-	minPaceBytes = 4 << 20
-	// paceBurst is how much of an unused pace is saved up: about the time between checkpoints.
-	paceBurst = 250 * time.Millisecond
+	// The host waits while one buffer has more than maxBufferBytes, or during a resync, whose batches
+	// can all fall into one branch, maxLoadedBytes. So it does while all are over their limit by one of overflowParts.
+	maxBufferBytes, maxLoadedBytes = 256 << 20, 16 << 20
+	overflowParts                  = 4
 	// A plan looks at about plannedBranches, but at each at least once in maxStride plans. That is
 	// a few seconds, and in so large a store most wait for minutes.
-	plannedBranches = 4096
+	plannedBranches = 2048
 	maxStride       = 24
 	// graftBytes is the least that a resync must bring for a branch of its own.
 	graftBytes = fullLoad * requestBytes
@@ -50,41 +29,7 @@ const (
 // is for a machine and the other cache. A standby leaves it unused, or else it would have to drain that much just when it is promoted.
 func (t *Tree) bufferLimit() int64 {
 	left := t.memoryBytes/100*35 - t.indexedBytes - t.directories.memory.Load()
-	return min(max(left, t.memoryBytes/10), t.memoryBytes/6, maxBufferedBytes)
-}
-
-// load is the buffer's size as a share of what draining it would cost. Deletions
-// are small, but slow readers down by their number, so that counts too.
-func (c *contents) load() float64 {
-	costBytes := requestBytes
-	costRecords := requestBytes / 64
-	if c.extent != nil {
-		costBytes += c.extent.leafBlocks * blockBytes
-		costRecords += c.extent.records
-	}
-	liveBytes := len(c.buffer.log) - c.buffer.deadBytes
-	return max(float64(liveBytes)/float64(costBytes), float64(len(c.buffer.order))/float64(costRecords))
-}
-
-// isHollow says that a listing would pass over more deleted records here than it finds. A row of such
-// branches would make one request cost any amount, so they do not wait. Nobody lists sessions' records.
-func (c *contents) isHollow() bool {
-	const fewDeletions = 512
-	tolerated := fewDeletions
-	if c.extent != nil {
-		// A branch of large records, or one that has been thinned, has few in all.
-		tolerated = c.extent.records/2 + min(fewDeletions, c.extent.records/4)
-	}
-	if c.buffer.deletions <= tolerated {
-		return false
-	}
-	stem := c.buffer.stem
-	return len(stem) == 0 || isFiltered(stem) || stem[0] == backlinkTable || stem[0] == trashTable
-}
-
-// isSwollen says that every plan must look at the branch.
-func (c *contents) isSwollen() bool {
-	return len(c.buffer.log) >= bulkBytes || c.load() >= fullLoad || c.isHollow()
+	return min(max(left, t.memoryBytes/10), t.memoryBytes/6)
 }
 
 // noteGrowth is told by how much the memory of a branch's buffer has grown.
@@ -99,9 +44,6 @@ func (t *Tree) noteGrowth(b *branch, bytes int64) {
 func (t *Tree) nextToPlan() []*branch {
 	l := t.level.Load()
 	stride := min(1+l.count()/plannedBranches, maxStride)
-	if t.isClosing.Load() {
-		stride = 1
-	}
 	t.plans++
 	branches := slices.Collect(maps.Keys(t.swollen))
 	for b := range l.every(stride, t.plans%stride) {
@@ -112,133 +54,156 @@ func (t *Tree) nextToPlan() []*branch {
 	return branches
 }
 
-// plan chooses the branches to drain as things will stand at a given time, and sets drainers to work.
-// It returns the size of the largest buffer.
-func (t *Tree) plan(now time.Time) (largestBytes int) {
+func (t *Tree) makeDue(b *branch) {
+	if !b.isDue && !b.draining {
+		b.isDue = true
+		b.dueSince = t.wheel.laps
+		t.due = append(t.due, b)
+	}
+}
+
+// plan chooses the branches that cannot wait for the wheel, and returns the size of the largest buffer.
+//
+// If memory is short, those go first whose load times its wait is highest. As with the size of an order in a
+// warehouse, that gives the least writing for the memory: a hot branch gathers much in a short time, and a cold one waits long.
+func (t *Tree) plan() (largestBytes int) {
 	type candidate struct {
 		branch   *branch
-		contents *contents
 		ripeness float64
-		isRipe   bool
 	}
 	var candidates []candidate
-	t.due = nil
+	now := t.now()
 	excess := t.bufferedBytes - t.bufferLimit()
+	for i := 0; i < len(t.due) && excess > 0; i++ {
+		excess -= t.due[i].contents.Load().buffer.memory()
+	}
 	for b := range t.swollen {
 		if b.hasLeft || !b.contents.Load().isSwollen() {
 			delete(t.swollen, b)
 		}
 	}
 	for _, b := range t.nextToPlan() {
-		c := b.contents.Load()
-		largestBytes = max(largestBytes, len(c.buffer.log))
-		if b.draining || len(c.buffer.order) == 0 {
+		if b.isOverread() {
+			t.wheel.add(b)
+		}
+		if excess <= 0 && !t.swollen[b] {
 			continue
 		}
-		load := c.load()
-		ripeness := load * (1 + now.Sub(b.oldest).Seconds())
-		isRipe := ripeness >= ripeSeconds || load >= quietLoad && now.Sub(b.newest) >= quietTime
-		if load >= fullLoad || c.isHollow() || isRipe && t.isClosing.Load() {
-			t.due = append(t.due, b)
+		c := b.contents.Load()
+		largestBytes = max(largestBytes, len(c.buffer.log))
+		if b.draining || b.isDue || len(c.buffer.order) == 0 {
+			continue
+		}
+		if c.isFull() || c.isHollow() {
+			t.makeDue(b)
 			excess -= c.buffer.memory()
-		} else if isRipe || excess > 0 {
-			candidates = append(candidates, candidate{b, c, ripeness, isRipe})
+		} else {
+			candidates = append(candidates, candidate{b, c.bufferLoad() * (1 + now.Sub(b.oldest).Seconds())})
 		}
 	}
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.ripeness, a.ripeness) })
-	if t.pacedUntil.Before(now.Add(-paceBurst)) {
-		t.pacedUntil = now.Add(-paceBurst)
-	}
-	bytesASecond := max(minPaceBytes, float64(t.space.fileBlocks()*blockBytes)/rewriteTime.Seconds())
-	for _, c := range candidates {
-		if excess > 0 {
-			t.due = append(t.due, c.branch)
-			excess -= c.contents.buffer.memory()
-		} else if c.isRipe && t.pacedUntil.Before(now) {
-			t.due = append(t.due, c.branch)
-			t.pacedUntil = t.pacedUntil.Add(time.Duration(float64(c.contents.drainBytes()) / bytesASecond * float64(time.Second)))
-		}
+	for i := 0; i < len(candidates) && excess > 0; i++ {
+		t.makeDue(candidates[i].branch)
+		excess -= candidates[i].branch.contents.Load().buffer.memory()
 	}
 	return largestBytes
 }
 
-// drainBytes is about what a drain would write.
-func (c *contents) drainBytes() int {
-	bufferBytes := len(c.buffer.log) - c.buffer.deadBytes
-	if c.extent == nil {
-		return bufferBytes
+func (t *Tree) startDrainers() {
+	wanted := maxDrainers / 2
+	if t.waiters > 0 || t.bufferedBytes > t.bufferLimit() {
+		wanted = maxDrainers
 	}
-	return max(bufferBytes, int(c.extent.blocks)*blockBytes)
-}
-
-func (t *Tree) startDrainers(wanted int) {
 	for t.drainers < min(wanted, len(t.due)) {
 		t.drainers++
 		go t.drainDue()
 	}
 }
 
-// makeRoom starts the drains that are due, and waits for them only if memory has run out.
-func (t *Tree) makeRoom() error {
+// makeRoom starts the drains that are due, and waits for them only if memory has run out, or one buffer is too large.
+func (t *Tree) makeRoom(maxBranchBytes int) error {
 	for t.failure == nil {
-		largestBytes := t.plan(time.Now())
+		largestBytes := t.plan()
+		t.startDrainers()
 		limit := t.bufferLimit()
-		if t.bufferedBytes > limit || largestBytes >= bulkBytes {
-			t.startDrainers(maxDrainers)
-		} else {
-			t.startDrainers(maxDrainers / 2)
-		}
-		overflowing := func() bool { return t.bufferedBytes > limit+limit/4 }
-		if t.drainers == 0 || !overflowing() && largestBytes <= maxBufferBytes {
+		overflowing := func() bool { return t.bufferedBytes > limit+limit/overflowParts }
+		if t.drainers == 0 || !overflowing() && largestBytes <= maxBranchBytes {
 			break
 		}
+		t.noteWaiter(+1)
+		t.startDrainers()
 		t.drained.Wait()
 		for t.drainers > 0 && overflowing() {
 			t.drained.Wait()
 		}
+		t.noteWaiter(-1)
 	}
+	t.press()
 	return t.failure
 }
 
-// planClosing counts every branch as quiet, since no change will come.
+// planClosing chooses the branches that have much above their base, since no change will come.
 func (t *Tree) planClosing() {
-	t.isClosing.Store(true)
-	t.plan(time.Now().Add(quietTime))
+	for b := range t.level.Load().all() {
+		c := b.contents.Load()
+		if c.load() >= closingLoad || c.isHollow() {
+			t.makeDue(b)
+		}
+	}
 }
 
 // planShrinking chooses the extents at the end of the file that the holes before them could take.
 func (t *Tree) planShrinking() {
 	var usedBlocks int64
 	var placed []*branch
-	extentOf := func(b *branch) *extent { return b.contents.Load().extent }
+	lastOf := func(b *branch) run {
+		return slices.MaxFunc(b.contents.Load().layers(), func(x, y *extent) int { return byStart(x.run, y.run) }).run
+	}
 	for b := range t.level.Load().all() {
-		if extentOf(b) != nil {
-			usedBlocks += extentOf(b).blocks
+		layers := b.contents.Load().layers()
+		for _, e := range layers {
+			usedBlocks += e.blocks
+		}
+		if len(layers) > 0 {
 			placed = append(placed, b)
 		}
 	}
 	// Some holes are too small for any extent, and a few others are not worth the time.
 	enoughBlocks := usedBlocks + usedBlocks/32 + minRetiredBytes/blockBytes/4
-	t.due = slices.DeleteFunc(placed, func(b *branch) bool { return extentOf(b).end() <= enoughBlocks })
-	slices.SortFunc(t.due, func(a, b *branch) int { return byStart(extentOf(b).run, extentOf(a).run) })
+	placed = slices.DeleteFunc(placed, func(b *branch) bool { return lastOf(b).end() <= enoughBlocks })
+	slices.SortFunc(placed, func(a, b *branch) int { return byStart(lastOf(b), lastOf(a)) })
+	for _, b := range placed {
+		t.makeDue(b)
+	}
 }
 
-// drainAll waits for the drains that are under way, and then makes those of a plan, until a deadline.
+// drainAll adds the drains of a plan to those that are due, and makes them until a deadline.
 func (t *Tree) drainAll(plan func(), deadline time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.due = nil
-	for t.drainers > 0 {
-		t.drained.Wait()
-	}
+	t.noteWaiter(+1)
+	defer t.noteWaiter(-1)
 	plan()
-	t.startDrainers(maxDrainers)
+	t.startDrainers()
 	for t.drainers > 0 {
 		if time.Now().After(deadline) {
+			for _, b := range t.due {
+				b.isDue = false
+				t.wheel.add(b)
+			}
 			t.due = nil
 		}
 		t.drained.Wait()
 	}
+}
+
+// A drain merges a branch's buffer with all its layers but the lowest few.
+type drain struct {
+	branch *branch
+	merged *contents
+	kept   int
+	// applied is the checkpoint that the tree showed when the drain began.
+	applied uint64
 }
 
 func (t *Tree) drainDue() {
@@ -247,36 +212,37 @@ func (t *Tree) drainDue() {
 	for len(t.due) > 0 && t.failure == nil {
 		b := t.due[0]
 		t.due = t.due[1:]
+		b.isDue = false
 		b.draining = true
-		merged := b.contents.Load()
+		d := drain{b, b.contents.Load(), t.layersToKeep(b), t.applied}
 		t.mu.Unlock()
-		pieces, err := t.rewrite(merged)
+		pieces, err := t.rewrite(d.merged, d.kept)
 		t.mu.Lock()
 		if err == nil {
-			t.install(b, merged, pieces)
+			t.install(d, pieces)
 		} else {
 			t.failure = err
 		}
+		t.press()
 		t.drained.Broadcast()
 	}
-	t.due = nil
 	t.drainers--
 	t.drained.Broadcast()
 }
 
-// rewrite merges a buffer into its leaves, and writes them as new extents.
-func (t *Tree) rewrite(c *contents) ([]piece, error) {
-	windows := []window{{contents: c}}
+// rewrite merges a buffer with the layers above those that are kept. If any is kept it writes one patch, and otherwise new bases.
+func (t *Tree) rewrite(c *contents, kept int) ([]piece, error) {
+	windows := []window{{contents: c, showsDeletions: kept > 0}}
 	whole := &windows[0]
-	if c.extent != nil {
-		whole.end = c.extent.index.leaves()
+	for i := kept; i < c.depth; i++ {
+		whole.spans[i] = span{extent: c.stack[i], end: c.stack[i].index.leaves()}
 	}
 	release, err := t.readWindows(windows)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	p := packer{tree: t}
+	p := packer{tree: t, isPatch: kept > 0}
 	err = whole.eachOrRun(p.add, p.addRun)
 	if err != nil {
 		return nil, err
@@ -285,23 +251,34 @@ func (t *Tree) rewrite(c *contents) ([]piece, error) {
 }
 
 // install gives a drained branch its new extents. The changes that came meanwhile stay buffered.
-func (t *Tree) install(b *branch, merged *contents, pieces []piece) {
+func (t *Tree) install(d drain, pieces []piece) {
+	b := d.branch
 	current := b.contents.Load()
-	missed := current.buffer.appendSince(nil, len(merged.buffer.log))
+	missed := current.buffer.appendSince(nil, len(d.merged.buffer.log))
+	// A root may have counted on the spool for some of those, and no later one may lack them.
+	wereSpooled := b.spooled.logBytes > len(d.merged.buffer.log)
+	savedThrough := max(d.applied, b.savedThrough)
 	t.bufferedBytes -= current.buffer.memory()
-	t.indexedBytes -= merged.extent.memory()
 	if len(pieces) == 0 && (len(missed) > 0 || len(b.low) == 0) {
 		pieces = []piece{{}}
 	}
-	now := time.Now()
 	successors := make([]*branch, len(pieces))
 	for i, p := range pieces {
+		var c contents
+		for _, e := range d.merged.stack[:d.kept] {
+			e.coveredBlocks += p.extent.blocks
+			c.push(e)
+		}
+		if p.extent != nil {
+			c.push(p.extent)
+			t.indexedBytes += p.extent.memory()
+		}
 		if i == 0 {
 			p.low = b.low
 		}
-		successors[i] = newBranch(p.low, contents{extent: p.extent}, now)
-		t.indexedBytes += p.extent.memory()
+		successors[i] = newBranch(p.low, c)
 	}
+	now := t.now()
 	for share := range newLevel(successors).shares(missed) {
 		t.noteGrowth(share.branch, share.branch.take(share.changes, t.secret, now))
 	}
@@ -310,12 +287,31 @@ func (t *Tree) install(b *branch, merged *contents, pieces []piece) {
 		b.contents.Store(successors[0].contents.Load())
 		b.oldest = now
 		b.draining = false
+		b.isUnsaved = false
 		b.spooled = spooling{}
 		successors[0].hasLeft = true
+		successors[0] = b
 		t.noteGrowth(b, 0)
 	} else {
 		t.level.Store(t.level.Load().replacing(b, successors...))
 		b.hasLeft = true
 	}
-	t.retire(merged.extent)
+	if d.kept == 0 {
+		b.patchReads.Store(0)
+	}
+	for _, successor := range successors {
+		if len(successor.contents.Load().buffer.log) == 0 {
+			continue
+		}
+		t.noteUnsaved(successor, savedThrough)
+		if wereSpooled {
+			t.makeSpooled(successor)
+		}
+	}
+	for _, e := range d.merged.layers()[d.kept:] {
+		t.indexedBytes -= e.memory()
+		t.retire(e)
+	}
+	t.isCommitted = false
+	t.turnWheel(0)
 }

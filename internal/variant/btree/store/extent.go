@@ -8,14 +8,19 @@ import (
 	"sync/atomic"
 )
 
-// An extent is a run of blocks that holds a branch's leaves and then their index. It is written once.
+// An extent is a run of blocks that holds leaves and then their index. It is written once.
 type extent struct {
 	run
 	// serial is a number that no other extent of the tree has.
 	serial     uint64
 	leafBlocks int
-	records    int
-	index      index
+	// indexOffset is where the frame of the index begins, in bytes from the extent's start. That may be within the last leaf's block.
+	indexOffset int
+	// records counts deletions too, which only a patch has.
+	records, deletions int
+	// coveredBlocks is how many have been written for patches above this extent. The tree's lock guards it.
+	coveredBlocks int64
+	index         index
 	// filter is the end of the index, and is kept here to spare two cache misses.
 	filter fixedFilter
 	// lastKey is its highest key, or nil if that is not known.
@@ -30,12 +35,9 @@ func (e *extent) setIndex(x index) {
 	e.filter = x.filter()
 }
 
-// memory is about what an extent, or nil, keeps alive together with its branch, but for the buffer.
+// memory is about what an extent keeps alive together with its branch, but for the buffer.
 func (e *extent) memory() int64 {
 	const structBytes = 480
-	if e == nil {
-		return 0
-	}
 	return int64(structBytes + cap(e.index))
 }
 
@@ -107,7 +109,7 @@ func (x index) find(key []byte) int {
 
 func (x index) filter() fixedFilter { return fixedFilter(x[x.fenceStart(x.leaves()):]) }
 
-func newIndex(leaves []*draft) index {
+func newIndex(leaves []*draft, keysPerWord int) index {
 	var stem []byte
 	if len(leaves) > 1 {
 		stem = leaves[1].fence[:sharedBytes(leaves[1].fence, leaves[len(leaves)-1].fence)]
@@ -130,7 +132,7 @@ func newIndex(leaves []*draft) index {
 		keys += len(leaf.hashes)
 	}
 	appendSlot()
-	built := index(slices.Concat(x, stem, fences, make([]byte, 8*(keys/filterKeysPerWord+1))))
+	built := index(slices.Concat(x, stem, fences, make([]byte, 8*(keys/keysPerWord+1))))
 	filter := built.filter()
 	for _, leaf := range leaves {
 		for _, hash := range leaf.hashes {

@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -34,9 +33,9 @@ func (d *tellOnceDisk) writeLeaves(blocks []byte, offset int64) error {
 	return errLostWrite
 }
 
-func (d *tellOnceDisk) replaceRoot(write func(io.Writer) error) error {
+func (d *tellOnceDisk) replaceRoot(frames []byte) error {
 	d.roots.Add(1)
-	return d.folder.replaceRoot(write)
+	return d.folder.replaceRoot(frames)
 }
 
 // The failure that a drain hears may be that of the commit's blocks. So the commit must
@@ -44,7 +43,7 @@ func (d *tellOnceDisk) replaceRoot(write func(io.Writer) error) error {
 func TestNoCommitOvertakesADrainThatHearsAFailure(t *testing.T) {
 	options := optionsFor(t, t.TempDir())
 	options.MemoryBytes = 1 << 30
-	disk := &tellOnceDisk{folder: folder{dir: options.Dir}, entered: make(chan struct{}), released: make(chan struct{})}
+	disk := &tellOnceDisk{folder: folder{dir: options.Dir, writer: options.Writer}, entered: make(chan struct{}), released: make(chan struct{})}
 	tree, err := open(options, disk)
 	check(t, err)
 	// So little is buffered that the tree starts no drain of its own.
@@ -60,7 +59,7 @@ func TestNoCommitOvertakesADrainThatHearsAFailure(t *testing.T) {
 	disk.isArmed.Store(true)
 	drained := make(chan error)
 	go func() {
-		_, err := tree.rewrite(slices.Collect(tree.level.Load().all())[0].contents.Load())
+		_, err := tree.rewrite(slices.Collect(tree.level.Load().all())[0].contents.Load(), 0)
 		drained <- err
 	}()
 	<-disk.entered
@@ -80,8 +79,8 @@ func TestNoCommitOvertakesADrainThatHearsAFailure(t *testing.T) {
 	if !errors.Is(err, errLostWrite) {
 		t.Errorf("Close gave %v, want the drain's failure", err)
 	}
-	if tree.Mark() != 1 || disk.roots.Load() != roots {
-		t.Errorf("the mark went from 1 to %d, and %d roots were written", tree.Mark(), disk.roots.Load()-roots)
+	if oldestOf(tree) != 1 || disk.roots.Load() != roots {
+		t.Errorf("the mark went from 1 to %d, and %d roots were written", oldestOf(tree), disk.roots.Load()-roots)
 	}
 }
 
@@ -107,8 +106,8 @@ func TestALostFileStopsTheStore(t *testing.T) {
 					t.Errorf("got %v, want ErrCorrupt", err)
 				}
 			}
-			if tree.Mark() != 1 {
-				t.Errorf("the mark went from 1 to %d", tree.Mark())
+			if oldestOf(tree) != 1 {
+				t.Errorf("the mark went from 1 to %d", oldestOf(tree))
 			}
 		})
 	}

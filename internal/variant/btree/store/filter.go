@@ -9,6 +9,9 @@ import (
 // filterKeysPerWord gives eight bits a key, and passes one missing key in thirty.
 const filterKeysPerWord = 8
 
+// patchKeysPerWord passes one in two hundred, since a lookup may have to pass several patches.
+const patchKeysPerWord = 4
+
 // filterBits returns which of a filter's words stands for a hash, and the bits in it.
 func filterBits(hash uint64, words int) (word int, bits uint64) {
 	return int((hash >> 32) * uint64(words) >> 32), 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63)

@@ -50,6 +50,8 @@ const (
 	plainForm = 0
 	// echoForm leaves out of the suffix a second number that the key before has too, as the backlinks of a deposit do.
 	echoForm = 8
+	// deletedForm has no value, and hides the record of its key in the layers below.
+	deletedForm = 9
 
 	echoStart, echoEnd = 9, 17
 )
@@ -72,8 +74,10 @@ func (r *row) release() {
 }
 
 func (r *row) isNode() bool {
-	return r.fields[formField] != plainForm && r.fields[formField] != echoForm
+	return r.fields[formField] != plainForm && r.fields[formField] < echoForm
 }
+
+func (r *row) isDeleted() bool { return r.fields[formField] == deletedForm }
 
 // value is valid until the row changes.
 func (r *row) value() []byte {
@@ -134,7 +138,10 @@ func appendRow(leaf, lastKey []byte, last *fields, r *row) []byte {
 	shared := sharedBytes(lastKey, r.key)
 	suffix := r.key[shared:]
 	var afterEcho []byte
-	mayEcho := !isNode && shared < echoStart && min(len(lastKey), len(r.key)) >= echoEnd
+	if r.isDeleted() {
+		next[formField] = deletedForm
+	}
+	mayEcho := next[formField] == plainForm && shared < echoStart && min(len(lastKey), len(r.key)) >= echoEnd
 	if mayEcho && bytes.Equal(lastKey[echoStart:echoEnd], r.key[echoStart:echoEnd]) {
 		next[formField] = echoForm
 		suffix = r.key[shared:echoStart]
@@ -288,13 +295,14 @@ func (r *row) seekSlowly(leaf, key []byte) (rest []byte, found bool) {
 	return rest, found
 }
 
-// find returns a key's value in a leaf, or nil. That is valid until the row changes.
-func (r *row) find(leaf, key []byte) []byte {
-	_, found := r.seek(leaf, key)
-	if !found || !bytes.Equal(r.key, key) {
-		return nil
+// find says whether a leaf has a key, and returns its value, or nil if it is deleted. That is valid until the row changes.
+func (r *row) find(leaf, key []byte) (value []byte, found bool) {
+	_, found = r.seek(leaf, key)
+	found = found && bytes.Equal(r.key, key)
+	if !found || r.isDeleted() {
+		return nil, found
 	}
-	return r.value()
+	return r.value(), true
 }
 
 func sharedBytes(a, b []byte) int {

@@ -65,7 +65,7 @@ func TestALeafGivesBackEveryRecordToTheByte(t *testing.T) {
 		}
 	}
 	for change := range records.All() {
-		found := r.find(leaf, change.Key)
+		found, _ := r.find(leaf, change.Key)
 		if found == nil || !bytes.Equal(found, change.Value) {
 			t.Fatalf("%x is %x, want %x", change.Key, found, change.Value)
 		}

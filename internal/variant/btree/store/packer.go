@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"sync"
 )
@@ -19,7 +20,8 @@ type draft struct {
 	// fence is the shortest key that is above all those of the leaf before, and not above its own.
 	fence   []byte
 	records []byte
-	count   int
+	// count includes the deletions.
+	count, deletions int
 	// hashes has those of its keys that belong in the filter.
 	hashes []uint64
 }
@@ -31,7 +33,9 @@ var drafts = sync.Pool{New: func() any { return &draft{records: make([]byte, 0, 
 // A packer turns ascending records into extents. It leaves no room in a leaf,
 // since none is ever changed in place.
 type packer struct {
-	tree    *Tree
+	tree *Tree
+	// isPatch says that all must go in one extent.
+	isPatch bool
 	lastKey []byte
 	last    fields
 	// verbatim is what followed the last record in its old leaf, provided that both leaves have the same fields
@@ -61,6 +65,9 @@ func (p *packer) add(r *row) bool {
 	}
 	p.lastKey = append(p.lastKey[:0], r.key...)
 	p.note(leaf, r.key)
+	if r.isDeleted() {
+		leaf.deletions++
+	}
 	return p.err == nil
 }
 
@@ -133,7 +140,7 @@ func (p *packer) appendNext(leaf []byte, r *row) []byte {
 
 func (p *packer) beginLeaf(fence []byte) *draft {
 	// Enough is held back that the last extent is not a small one.
-	if p.fullBlocks >= 2*cutBlocks {
+	if p.fullBlocks >= 2*cutBlocks && !p.isPatch {
 		p.writeExtent(cutBlocks)
 	}
 	leaf := drafts.Get().(*draft)
@@ -143,7 +150,9 @@ func (p *packer) beginLeaf(fence []byte) *draft {
 }
 
 func (p *packer) finish() ([]piece, error) {
-	if p.fullBlocks >= splitBlocks {
+	if p.isPatch {
+		p.writeExtent(math.MaxInt)
+	} else if p.fullBlocks >= splitBlocks {
 		p.writeExtent(p.fullBlocks / 2)
 	}
 	for len(p.waiting) > 0 {
@@ -162,22 +171,31 @@ func (p *packer) writeExtent(blocks int) {
 	for count < len(p.waiting) && e.leafBlocks < blocks {
 		e.leafBlocks += p.waiting[count].blocks()
 		e.records += p.waiting[count].count
+		e.deletions += p.waiting[count].deletions
 		count++
 	}
 	leaves := p.waiting[:count]
-	e.setIndex(newIndex(leaves))
-	e.run = p.tree.space.allocate(int64(e.leafBlocks + blocksFor(len(e.index))))
+	keysPerWord := filterKeysPerWord
+	if p.isPatch {
+		keysPerWord = patchKeysPerWord
+	}
+	e.setIndex(newIndex(leaves, keysPerWord))
+	e.indexOffset = e.leafBlocks * blockBytes
+	if p.tree.isLayered.Load() {
+		e.indexOffset = e.index.block(count-1)*blockBytes + frameHeaderBytes + len(leaves[count-1].records)
+	}
+	e.run = p.tree.space.allocate(int64(blocksFor(e.indexOffset + len(e.index))))
 	p.written = append(p.written, piece{low: bytes.Clone(leaves[0].fence), extent: e})
 
 	image, release := p.tree.borrow(int(e.blocks))
 	defer release()
 	clear(image)
-	place := func(block int, payload []byte) { appendFrame(image[:block*blockBytes], e.salt(block), payload) }
 	for i, leaf := range leaves {
-		place(e.index.block(i), leaf.records)
+		block := e.index.block(i)
+		appendFrame(image[:block*blockBytes], e.salt(block), leaf.records)
 		drafts.Put(leaf)
 	}
-	place(e.leafBlocks, e.index)
+	appendFrame(image[:e.indexOffset], e.salt(e.leafBlocks), e.index)
 	p.waiting = slices.Delete(p.waiting, 0, count)
 	p.fullBlocks -= e.leafBlocks
 	if p.err == nil {

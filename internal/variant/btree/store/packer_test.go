@@ -44,7 +44,7 @@ func TestDrainsPutSparseChangesInTheirPlaces(t *testing.T) {
 		for key, value := range want {
 			query := Query{Key: []byte(key)}
 			check(t, tree.Fetch([]*Query{&query}))
-			filter := tree.level.Load().branchAt(query.Key).contents.Load().extent.filter
+			filter := tree.level.Load().branchAt(query.Key).contents.Load().stack[0].filter
 			isRuledOut := isFiltered(query.Key) && !filter.mayHold(tree.secret.hash(query.Key))
 			if string(query.Value) != value || isRuledOut {
 				t.Fatalf("after drain %d, %x is %x, want %x; ruled out: %t", checkpoint, key, query.Value, value, isRuledOut)

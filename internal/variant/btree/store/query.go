@@ -71,7 +71,7 @@ func (t *Tree) PeekBy(h *Hint, key []byte) (value []byte, known bool) {
 	}
 	c := t.branchBy(h, key).contents.Load()
 	value, known = c.buffered(key, hash)
-	return value, known || !c.extent.filter.mayHold(hash)
+	return value, known || c.layerFor(key, hash, c.depth) < 0
 }
 
 // A Hint is what one step of a lookup has worked out about its key, for the next. The zero value knows nothing.
@@ -104,11 +104,11 @@ func (t *Tree) branchBy(h *Hint, key []byte) *branch {
 // buffered returns a key's value if the leaves have no say in it. The hash counts only for a filtered key.
 func (c *contents) buffered(key []byte, hash uint64) (value []byte, known bool) {
 	if isFiltered(key) && !c.buffer.filter.mayHold(hash) {
-		return nil, c.extent == nil
+		return nil, c.depth == 0
 	}
 	position, found := c.buffer.seek(0, key)
 	if !found {
-		return nil, c.extent == nil
+		return nil, c.depth == 0
 	}
 	return valueOf(c.buffer.at(position)), true
 }
@@ -120,15 +120,31 @@ func valueOf(change record.Change) []byte {
 	return change.Value
 }
 
-// narrowTo makes a window one on the only leaf that could hold a key.
-func (w *window) narrowTo(key []byte) {
-	if w.extent != nil {
-		w.first = w.extent.index.find(key)
-		w.end = w.first + 1
+// layerFor returns the highest layer below a given one that may have a key, or -1.
+func (c *contents) layerFor(key []byte, hash uint64, above int) int {
+	layer := above - 1
+	for layer >= 0 && isFiltered(key) && !c.stack[layer].filter.mayHold(hash) {
+		layer--
 	}
+	return layer
 }
 
-// Fetch answers queries, with one read for each and all of them in flight together.
+// descend makes a window one on the next layer that may have a key, and reports whether there is any.
+// A window on one key uses only its first span.
+func (w *window) descend(key []byte, hash uint64) bool {
+	above := w.depth
+	if w.spans[0].extent != nil {
+		above = slices.Index(w.layers(), w.spans[0].extent)
+	}
+	w.spans[0] = span{}
+	layer := w.layerFor(key, hash, above)
+	if layer >= 0 {
+		w.spans[0].extent = w.stack[layer]
+	}
+	return layer >= 0
+}
+
+// Fetch answers queries, mostly with one read for each, and all of them in flight together.
 func (t *Tree) Fetch(queries []*Query) error {
 	for len(queries) > 0 {
 		count := min(len(queries), fetchBatch)
@@ -152,64 +168,96 @@ func (t *Tree) tryFetch(queries []*Query) (unanswered []*Query, err error) {
 	defer windowRoom.Put(lent)
 	windows := lent[:len(queries)]
 	defer clear(windows)
-	for i, q := range queries {
-		if q.End == nil {
-			windows[i].contents = t.branchBy(&q.Hint, q.Key).contents.Load()
+	var room [fetchBatch]*Query
+	open := room[:0]
+	for _, q := range queries {
+		w := &windows[len(open)]
+		if q.End != nil {
+			*w = t.windowFrom(q.Key, q.End, q.Limit)
+			open = append(open, q)
+			continue
+		}
+		w.contents = t.branchBy(&q.Hint, q.Key).contents.Load()
+		value, known := w.buffered(q.Key, t.HashBy(&q.Hint, q.Key))
+		if known || !w.descend(q.Key, q.Hint.hash) {
+			t.answerKey(q, value, edition)
 		} else {
-			windows[i] = t.windowFrom(q.Key, q.End, q.Limit)
+			open = append(open, q)
 		}
 	}
+	for len(open) > 0 && err == nil {
+		var stale []*Query
+		open, stale, err = t.readOnce(open, windows[:len(open)], edition)
+		unanswered = append(unanswered, stale...)
+	}
+	return unanswered, err
+}
+
+// readOnce makes the reads of some queries' windows. Those that must look in a lower layer are moved to the front of both lists.
+func (t *Tree) readOnce(queries []*Query, windows []window, edition uint64) (deeper, stale []*Query, err error) {
 	warmIndexes(windows)
 	for i, q := range queries {
-		if q.End == nil {
-			windows[i].narrowTo(q.Key)
+		if s := &windows[i].spans[0]; q.End == nil {
+			s.first = s.extent.index.find(q.Key)
+			s.end = s.first + 1
 		}
 	}
 	release, err := t.readWindows(windows)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer release()
 	scratch := rows.Get().(*row)
 	defer scratch.release()
+	deeper = queries[:0]
 	for i, q := range queries {
+		w := &windows[i]
+		isAnswered := true
 		switch {
-		case windows[i].isStale():
-			unanswered = append(unanswered, q)
+		case w.isStale():
+			stale = append(stale, q)
 		case q.End == nil:
-			err = t.answerKey(q, &windows[i], edition, scratch)
+			isAnswered, err = t.searchLeaf(q, w, edition, scratch)
 		default:
-			err = q.answerRange(&windows[i])
+			err = q.answerRange(w)
 		}
 		if err != nil {
-			return nil, err
+			return nil, nil, err
+		}
+		if !isAnswered {
+			windows[len(deeper)] = *w
+			deeper = append(deeper, q)
 		}
 	}
-	return unanswered, nil
+	return deeper, stale, nil
 }
 
-func (t *Tree) answerKey(q *Query, w *window, edition uint64, scratch *row) error {
-	hash := t.HashBy(&q.Hint, q.Key)
-	t.cacheOf(q.Key).warmForPut(hash, q.Key)
-	value, known := w.buffered(q.Key, hash)
-	if !known {
-		leaf, err := w.extent.leaf(w.blocks, w.first, w.first)
-		if err != nil {
-			return err
-		}
-		value = scratch.find(leaf, q.Key)
+// searchLeaf answers a query for one key, or else moves its window to a lower layer.
+func (t *Tree) searchLeaf(q *Query, w *window, edition uint64, scratch *row) (isAnswered bool, err error) {
+	t.cacheOf(q.Key).warmForPut(q.Hint.hash, q.Key)
+	leaf, err := w.spans[0].leaf(w.spans[0].first)
+	if err != nil {
+		return false, err
 	}
+	value, found := scratch.find(leaf, q.Key)
+	isAnswered = found || !w.descend(q.Key, q.Hint.hash)
+	if isAnswered {
+		t.answerKey(q, value, edition)
+	}
+	return isAnswered, nil
+}
+
+func (t *Tree) answerKey(q *Query, value []byte, edition uint64) {
 	q.Value = bytes.Clone(value)
 	if isFiltered(q.Key) {
 		// A batch that has begun since the read may already have passed this key by.
 		isCurrent := func() bool { return edition%2 == 0 && t.edition.Load() == edition }
-		t.cacheOf(q.Key).putIf(isCurrent, hash, q.Key, value)
+		t.cacheOf(q.Key).putIf(isCurrent, q.Hint.hash, q.Key, value)
 	}
-	return nil
 }
 
 func (q *Query) answerRange(w *window) error {
-	q.Records = slices.Grow(q.Records[:0], min(128*q.Limit, 2*len(w.blocks)))
+	q.Records = slices.Grow(q.Records[:0], min(128*q.Limit, 2*len(w.spans[0].blocks)))
 	q.Reached = w.high
 	err := w.each(func(r *row) bool {
 		if q.Count == q.Limit || len(q.Records) >= maxRangeBytes {

@@ -16,19 +16,30 @@ import (
 	"ledgerline/internal/core/variant"
 )
 
-// format names the layout of both files. It is the first frame of the root file in every version.
-const format = "ledgerline bolt 3"
+// A format names the layout of both files. It is the first frame of the root file in every version.
+const (
+	// flatFormat is that of release 0.6.0. It has no patches, begins each index in a block of its own, and holds exactly one checkpoint.
+	flatFormat    = "ledgerline bolt 3"
+	layeredFormat = "ledgerline bolt 4"
+)
 
 var errNoRoot = errors.New("the store has not been created")
 
-// A root is the whole tree at one moment, but for the extents. Its file is frames, each salted with its
-// position: the format, a rootHeader, for each branch a placement followed by the low key, and for each reel a placement.
+// A root is the whole tree, but for the extents. Its file is frames, each salted with its position: the format, a rootHeader,
+// a frame for each branch, and one for each reel. In the flat format each of those is a placement, followed by a branch's low key.
+//
+// In the layered format the header is followed by the newest mark, and the others are these numbers as varints, and then the low key:
+//
+//	the name of the buffer, and the number of extents
+//	for each extent: start, blocks, serial, leafBlocks, indexOffset, records, deletions
 type root struct {
-	mark     uint64
-	secret   [2]uint64
-	serial   uint64
-	branches []savedBranch
-	reels    []*extent
+	isLayered bool
+	// It has every change through the checkpoint oldest, and none after newest.
+	oldest, newest uint64
+	secret         [2]uint64
+	serial         uint64
+	branches       []savedBranch
+	reels          []*extent
 }
 
 type savedBranch struct {
@@ -64,10 +75,7 @@ func appendPlacement(dst []byte, e *extent, bufferName uint64) []byte {
 }
 
 func (p *placement) extent() *extent {
-	if p.Blocks == 0 {
-		return nil
-	}
-	return &extent{run: run{p.Start, int64(p.Blocks)}, serial: p.Serial, leafBlocks: int(p.LeafBlocks), records: int(p.Records)}
+	return &extent{run: run{p.Start, int64(p.Blocks)}, serial: p.Serial, leafBlocks: int(p.LeafBlocks), indexOffset: int(p.LeafBlocks) * blockBytes, records: int(p.Records)}
 }
 
 func newRoot() *root {
@@ -79,24 +87,74 @@ func newRoot() *root {
 	}
 }
 
-func (r *root) write(w io.Writer) error {
-	header := rootHeader{r.mark, r.serial, uint64(len(r.branches)), uint64(len(r.reels)), r.secret}
-	payload, err := binary.Append(nil, binary.LittleEndian, header)
-	if err != nil {
-		return err
+func (r *root) encode() []byte {
+	var payload []byte
+	for _, number := range [...]uint64{r.oldest, r.serial, uint64(len(r.branches)), uint64(len(r.reels)), r.secret[0], r.secret[1]} {
+		payload = binary.LittleEndian.AppendUint64(payload, number)
+	}
+	format := flatFormat
+	if r.isLayered {
+		format = layeredFormat
+		payload = binary.LittleEndian.AppendUint64(payload, r.newest)
 	}
 	frames := appendFrame(nil, 0, []byte(format))
 	frames = appendFrame(frames, 1, payload)
-	for i, b := range r.branches {
-		payload = append(appendPlacement(payload[:0], b.extent, b.spooled.name), b.low...)
+	for i := range r.branches {
+		b := &r.branches[i]
+		payload = append(r.appendExtents(payload[:0], &b.contents, b.spooled.name), b.low...)
 		frames = appendFrame(frames, uint32(2+i), payload)
 	}
 	for i, reel := range r.reels {
-		payload = appendPlacement(payload[:0], reel, 0)
+		var c contents
+		c.push(reel)
+		payload = r.appendExtents(payload[:0], &c, 0)
 		frames = appendFrame(frames, uint32(2+len(r.branches)+i), payload)
 	}
-	_, err = w.Write(frames)
-	return err
+	return frames
+}
+
+func (r *root) appendExtents(dst []byte, c *contents, bufferName uint64) []byte {
+	if !r.isLayered {
+		return appendPlacement(dst, c.stack[0], bufferName)
+	}
+	dst = binary.AppendUvarint(dst, bufferName)
+	dst = binary.AppendUvarint(dst, uint64(c.depth))
+	for _, e := range c.layers() {
+		for _, number := range [...]int{int(e.start), int(e.blocks), int(e.serial), e.leafBlocks, e.indexOffset, e.records, e.deletions} {
+			dst = binary.AppendUvarint(dst, uint64(number))
+		}
+	}
+	return dst
+}
+
+// decodeBranch decodes a reel too, as a branch with one extent. The payload has passed its checksum.
+func (r *root) decodeBranch(payload []byte) (b savedBranch, err error) {
+	if !r.isLayered {
+		var p placement
+		used, err := binary.Decode(payload, binary.LittleEndian, &p)
+		if p.Blocks > 0 {
+			b.push(p.extent())
+		}
+		b.spooled.name = p.BufferName
+		b.low = bytes.Clone(payload[used:])
+		return b, err
+	}
+	next := func() int {
+		number, width := binary.Uvarint(payload)
+		payload = payload[width:]
+		return int(number)
+	}
+	b.spooled.name = uint64(next())
+	for range next() {
+		e := &extent{run: run{int64(next()), int64(next())}, serial: uint64(next()), leafBlocks: next(), indexOffset: next(), records: next(), deletions: next()}
+		// What was written above a layer is not stored. It is at least what lies there now.
+		for _, below := range b.layers() {
+			below.coveredBlocks += e.blocks
+		}
+		b.push(e)
+	}
+	b.low = bytes.Clone(payload)
+	return b, nil
 }
 
 // readRoot returns a root whose extents lack their indexes, and whose branches lack their buffers.
@@ -118,25 +176,35 @@ func readRoot(dir string) (*root, error) {
 	if err != nil {
 		return nil, err
 	}
-	if string(found) != format {
+	if string(found) != flatFormat && string(found) != layeredFormat {
 		return nil, fmt.Errorf("%w: %q", variant.ErrForeignFormat, found)
 	}
+	r := &root{isLayered: string(found) == layeredFormat}
 	var header rootHeader
-	_, err = frames.next(&header)
+	rest, err := frames.next(&header)
 	if err != nil {
 		return nil, err
 	}
-	r := &root{mark: header.Mark, secret: header.Secret, serial: header.Serial}
+	r.oldest = header.Mark
+	r.newest = header.Mark
+	r.secret = header.Secret
+	r.serial = header.Serial
+	if r.isLayered {
+		r.newest = binary.LittleEndian.Uint64(rest)
+	}
 	for i := range header.Branches + header.Reels {
-		var p placement
-		low, err := frames.next(&p)
+		payload, err := frames.next(nil)
+		if err != nil {
+			return nil, err
+		}
+		b, err := r.decodeBranch(payload)
 		if err != nil {
 			return nil, err
 		}
 		if i < header.Branches {
-			r.branches = append(r.branches, savedBranch{bytes.Clone(low), contents{extent: p.extent()}, spooling{name: p.BufferName}})
+			r.branches = append(r.branches, b)
 		} else {
-			r.reels = append(r.reels, p.extent())
+			r.reels = append(r.reels, b.stack[0])
 		}
 	}
 	return r, nil

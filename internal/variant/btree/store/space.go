@@ -19,6 +19,8 @@ type space struct {
 	// holes are the free runs below end, ascending. Some may have been used up.
 	holes []run
 	end   int64
+	// No hole before firstFit[n] has n blocks.
+	firstFit [2 * cutBlocks]int
 }
 
 func (s *space) restore(extents []*extent) {
@@ -45,7 +47,12 @@ func (s *space) fileBlocks() int64 {
 func (s *space) allocate(blocks int64) run {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for i, hole := range s.holes {
+	class := min(blocks, int64(len(s.firstFit)-1))
+	for s.firstFit[class] < len(s.holes) && s.holes[s.firstFit[class]].blocks < class {
+		s.firstFit[class]++
+	}
+	for i := s.firstFit[class]; i < len(s.holes); i++ {
+		hole := s.holes[i]
 		if hole.blocks >= blocks {
 			s.holes[i] = run{hole.start + blocks, hole.blocks - blocks}
 			return run{hole.start, blocks}
@@ -55,8 +62,8 @@ func (s *space) allocate(blocks int64) run {
 	return run{s.end - blocks, blocks}
 }
 
-// reclaim frees extents that no root file names, and says where the file may be cut off.
-func (s *space) reclaim(extents []*extent, truncate func(size int64) error) error {
+// reclaim frees extents that no root file names.
+func (s *space) reclaim(extents []*extent) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	free := slices.DeleteFunc(s.holes, func(hole run) bool { return hole.blocks == 0 })
@@ -66,6 +73,7 @@ func (s *space) reclaim(extents []*extent, truncate func(size int64) error) erro
 	}
 	slices.SortFunc(free, byStart)
 	s.holes = free[:0]
+	clear(s.firstFit[:])
 	for _, r := range free {
 		last := len(s.holes) - 1
 		if last >= 0 && s.holes[last].end() == r.start {
@@ -79,5 +87,11 @@ func (s *space) reclaim(extents []*extent, truncate func(size int64) error) erro
 		s.end = s.holes[last].start
 		s.holes = s.holes[:last]
 	}
+}
+
+// cutOff says where the file may be cut off. Nothing is allocated meanwhile.
+func (s *space) cutOff(truncate func(size int64) error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	return truncate(s.end * blockBytes)
 }

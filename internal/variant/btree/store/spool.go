@@ -10,8 +10,8 @@ import (
 	"ledgerline/internal/core/variant"
 )
 
-// The spool is where commits keep the buffers. A change may wait in one for hours, so a commit writes only
-// those that came since the last. The spool is a list of reels, oldest first. A reel is an extent that
+// The spool is where buffers are kept that are too small for a patch. A change may wait in one for hours, so only
+// those are written that came since the last time. The spool is a list of reels, oldest first. A reel is an extent that
 // has one frame and no leaves, and in that frame, any number of times:
 //
 //	uint64  the name of a buffer
@@ -19,6 +19,7 @@ import (
 //	        a sorted batch of changes to that buffer
 //
 // A buffer gets a new name whenever its log begins anew, and what has a name that the root lacks is garbage.
+// Names and serial numbers come from one counter, so a reel that is older than every name is all garbage.
 const (
 	reelEntryHeaderBytes = 12
 	// reelBytes is about that of an extent, so that each fits the holes which the other leaves.
@@ -29,15 +30,8 @@ const (
 type spooling struct {
 	name     uint64
 	logBytes int
-}
-
-// isSpoolWasteful says that the spool should be written anew. That at most doubles what commits write.
-func (t *Tree) isSpoolWasteful() bool {
-	var blocks int64
-	for _, reel := range t.reels {
-		blocks += reel.blocks
-	}
-	return t.isClosing.Load() || blocks*blockBytes > 2*t.bufferedBytes+minRetiredBytes
+	// isStale says that the buffer should next be spooled whole, under a new name.
+	isStale bool
 }
 
 // spool adds reels with what the branches' buffers have beyond their spooling.
@@ -73,17 +67,18 @@ func (t *Tree) addReel(payload []byte) error {
 
 // unspool gives the branches of a root their buffers.
 func (t *Tree) unspool(saved *root) error {
-	logs := map[uint64]record.Batch{}
+	logs := map[uint64][]record.Batch{}
 	for _, b := range saved.branches {
 		logs[b.spooled.name] = nil
 	}
-	err := t.readLastFrames(saved.reels, func(_ *extent, payload []byte) {
+	found := make([][]spoolEntry, len(saved.reels))
+	err := t.readLastFrames(saved.reels, func(reel int, payload []byte) {
 		for len(payload) > 0 {
 			name := binary.LittleEndian.Uint64(payload)
 			end := reelEntryHeaderBytes + int(binary.LittleEndian.Uint32(payload[8:]))
-			log, isLive := logs[name]
+			_, isLive := logs[name]
 			if isLive {
-				logs[name] = append(log, payload[reelEntryHeaderBytes:end]...)
+				found[reel] = append(found[reel], spoolEntry{name, slices.Clone(payload[reelEntryHeaderBytes:end])})
 			}
 			payload = payload[end:]
 		}
@@ -91,52 +86,69 @@ func (t *Tree) unspool(saved *root) error {
 	if err != nil {
 		return err
 	}
-	for i := range saved.branches {
-		b := &saved.branches[i]
-		b.buffer.log = logs[b.spooled.name]
-		delete(logs, b.spooled.name)
+	for _, entries := range found {
+		for _, entry := range entries {
+			logs[entry.name] = append(logs[entry.name], entry.changes)
+		}
 	}
-	return inParts(saved.branches, func(part []savedBranch) error {
-		for i := range part {
-			b := &part[i]
-			// The sorted batch still has room for all that was superseded.
-			b.buffer = adopt(slices.Clone(b.buffer.log.Sorted()))
+	return inParts(len(saved.branches), func(first, end int) error {
+		for i := first; i < end; i++ {
+			b := &saved.branches[i]
+			batches := logs[b.spooled.name]
+			// The merged batch still has room for all that was superseded.
+			b.buffer = adopt(slices.Clone(record.Merge(batches...)))
 			b.spooled.logBytes = len(b.buffer.log)
+			// Otherwise every buffer would be in memory twice.
+			clear(batches)
 		}
 		return nil
 	})
 }
 
-// inParts works on the parts of a list side by side.
-func inParts[T any](list []T, work func(part []T) error) error {
+type spoolEntry struct {
+	name    uint64
+	changes record.Batch
+}
+
+// inParts works on the parts of a list of some length side by side.
+func inParts(length int, work func(first, end int) error) error {
 	var failures [8]error
 	var working sync.WaitGroup
 	for i := range failures {
-		working.Go(func() { failures[i] = work(list[i*len(list)/len(failures) : (i+1)*len(list)/len(failures)]) })
+		working.Go(func() { failures[i] = work(i*length/len(failures), (i+1)*length/len(failures)) })
 	}
 	working.Wait()
 	return errors.Join(failures[:]...)
 }
 
-// readLastFrames lends visit what follows the leaves of each extent, in order: an index, or all of a reel.
-func (t *Tree) readLastFrames(extents []*extent, visit func(e *extent, payload []byte)) error {
-	for some := range slices.Chunk(extents, 64) {
-		reads := make([]variant.Read, len(some))
-		for i, e := range some {
-			reads[i].Offset = (e.start + int64(e.leafBlocks)) * blockBytes
+// readLastFrames lends visit what follows the leaves of each extent: an index, or all of a reel. Several visits run at once.
+func (t *Tree) readLastFrames(extents []*extent, visit func(i int, payload []byte)) error {
+	const batch = 32
+	return inParts(len(extents), func(first, end int) (err error) {
+		for ; first < end && err == nil; first += batch {
+			err = t.readLastFramesAtOnce(extents[first:min(first+batch, end)], func(i int, payload []byte) { visit(first+i, payload) })
 		}
-		release, err := t.readAll(reads, func(i int) int { return int(some[i].blocks) - some[i].leafBlocks })
-		if err != nil {
-			return err
+		return err
+	})
+}
+
+func (t *Tree) readLastFramesAtOnce(extents []*extent, visit func(i int, payload []byte)) error {
+	reads := make([]variant.Read, len(extents))
+	for i, e := range extents {
+		reads[i].Offset = (e.start + int64(e.indexOffset/blockBytes)) * blockBytes
+	}
+	release, err := t.readAll(reads, func(i int) int { return int(extents[i].blocks) - extents[i].indexOffset/blockBytes })
+	defer release()
+	if err != nil {
+		return err
+	}
+	for i, e := range extents {
+		read := reads[i].Into[:reads[i].Filled]
+		payload, intact := openFrame(read[min(e.indexOffset%blockBytes, len(read)):], e.salt(e.leafBlocks))
+		if !intact {
+			return corrupt("the last frame of the extent at block %d fails its checksum", e.start)
 		}
-		for i, e := range some {
-			payload, intact := openFrame(reads[i].Into[:reads[i].Filled], e.salt(e.leafBlocks))
-			if !intact {
-				return corrupt("the last frame of the extent at block %d fails its checksum", e.start)
-			}
-			visit(e, payload)
-		}
-		release()
+		visit(i, payload)
 	}
 	return nil
 }

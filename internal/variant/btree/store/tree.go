@@ -5,8 +5,11 @@
 // buffer of the changes that have not reached them yet. To drain a branch is to read its extent, merge
 // the buffer in, and write full leaves somewhere else: one read and one write, however many changes.
 //
-// No change is synced as it comes, since the host keeps checkpoints until the mark has passed them. Every
-// few seconds a commit adds the buffers' news to the spool, and replaces the root file, which names the extents.
+// A buffer that is small beside the extent may be written as a patch instead: a further extent that overrides the first.
+//
+// No change is synced as it comes, since the host keeps checkpoints until the oldest mark has passed them. Once in a lap
+// of the wheel each changed branch is drained, patched or spooled, and a few times a lap a commit replaces the root file,
+// which names the extents.
 package store
 
 import (
@@ -20,12 +23,17 @@ import (
 
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/variant"
+	"ledgerline/meta"
 )
 
 // Tree is an open store. Peek, Fetch and Scan may be called at any time from any goroutine.
 // They see each record as it was at some moment during the call.
 type Tree struct {
 	reader variant.Reader
+	writer variant.Writer
+	// now is the clock, and phase that of the options.
+	now   func() time.Time
+	phase float64
 	// leaves is the file of extents, for reading. All writing goes through disk.
 	leaves variant.File
 	disk   disk
@@ -45,66 +53,86 @@ type Tree struct {
 	edition atomic.Uint64
 
 	isClosing atomic.Bool
+	// isLayered says that the newer format may be written. It is set under mu, and for good.
+	isLayered atomic.Bool
 
-	// committing is held for the whole of a commit, and is taken before mu.
+	// committing is held for the whole of a save, and is taken before mu.
 	committing sync.Mutex
-	// reels are the spool. Only a commit uses them.
+	// reels are the spool. Only a save uses them.
 	reels []*extent
+	// The buffers whose names are below renewedBelow have been told to take new ones.
+	renewedBelow uint64
 
 	// mu guards the rest, and whatever changes the level or a branch.
 	mu sync.Mutex
-	// drained is signalled whenever a drain or a drainer ends.
+	// drained is signalled whenever a drain, a drainer or a save in the background ends.
 	drained sync.Cond
-	// applied is the checkpoint that the tree shows, and mark that of the root file.
-	applied, mark uint64
+	// applied is the checkpoint that the tree shows, and oldest and newest are the marks of the root file.
+	applied, oldest, newest uint64
 	// bufferedBytes is the memory of all buffers, which drains hold near bufferLimit.
 	bufferedBytes int64
 	// indexedBytes is that of the branches themselves, and of their extents.
 	indexedBytes int64
-	// due lists the branches to drain, the most rewarding first.
+	// due lists the branches to drain, in the order in which they became so.
 	due      []*branch
 	drainers int
 	// swollen has every branch that is, and some that were. plans counts those made.
 	swollen map[*branch]bool
 	plans   int
-	// pacedUntil is when the drains that had no hurry will have been paid for.
-	pacedUntil time.Time
+	wheel   wheel
+	// toSpool lists the branches that the next save adds to the spool.
+	toSpool []*branch
+	// isSaving says that a goroutine saves in the background, and wantsCommit that its next save should commit.
+	isSaving, wantsCommit bool
+	// savingSince is the wheel's laps when its present save began.
+	savingSince float64
+	// waiters counts the calls of the host that wait for the disk.
+	waiters int
 	// retired holds the extents that have left the tree, but that a root file may still name.
 	retired       []*extent
 	retiredBlocks int64
-	// nextCommit is nil exactly when the last commit that began holds all that the tree does.
-	nextCommit *time.Timer
-	closed     bool
+	// isCommitted says that the last commit that began holds all that the tree does.
+	isCommitted bool
+	closed      bool
 	// failure is the first error of the background work, or the loss of a file, after which the files are left alone.
 	failure error
 }
 
 // Open opens or creates the store in a folder.
-func Open(options variant.Options) (*Tree, error) { return open(options, &folder{dir: options.Dir}) }
+func Open(options variant.Options) (*Tree, error) {
+	return open(options, &folder{dir: options.Dir, writer: options.Writer})
+}
 
 func open(options variant.Options, d disk) (*Tree, error) {
 	d = &serialDisk{disk: d}
 	saved, err := readRoot(options.Dir)
 	if errors.Is(err, errNoRoot) {
 		saved = newRoot()
-		err = d.replaceRoot(saved.write)
+		err = d.replaceRoot(saved.encode())
 	}
 	if err != nil {
 		return nil, err
 	}
 	t := &Tree{
 		reader:      options.Reader,
+		writer:      options.Writer,
+		now:         time.Now,
+		phase:       options.Phase,
+		wheel:       newWheel(options.Phase),
+		isCommitted: true,
 		disk:        d,
 		secret:      saved.secret,
 		directories: newCache(options.MemoryBytes / 8),
 		others:      newCache(options.MemoryBytes / 16),
-		applied:     saved.mark,
-		mark:        saved.mark,
+		applied:     saved.oldest,
+		oldest:      saved.oldest,
+		newest:      saved.newest,
 		swollen:     map[*branch]bool{},
 		memoryBytes: options.MemoryBytes,
 	}
 	t.drained.L = &t.mu
 	t.serial.Store(saved.serial)
+	t.isLayered.Store(saved.isLayered)
 	err = d.openLeaves()
 	if err != nil {
 		return nil, err
@@ -129,21 +157,18 @@ func (t *Tree) restore(saved *root) error {
 	t.reels = saved.reels
 	var branches []*branch
 	var extents []*extent
-	now := time.Now()
+	now := t.now()
 	for _, s := range saved.branches {
-		b := newBranch(s.low, s.contents, now)
+		b := newBranch(s.low, s.contents)
+		b.oldest = now
 		b.spooled = s.spooled
 		branches = append(branches, b)
 		t.noteGrowth(b, s.buffer.memory())
-		if s.extent != nil {
-			extents = append(extents, s.extent)
-		}
+		extents = append(extents, s.layers()...)
 	}
 	t.level.Store(newLevel(branches))
 	t.space.restore(slices.Concat(extents, t.reels))
-	err = inParts(extents, func(part []*extent) error {
-		return t.readLastFrames(part, func(e *extent, payload []byte) { e.setIndex(slices.Clone(payload)) })
-	})
+	err = t.readLastFrames(extents, func(i int, payload []byte) { extents[i].setIndex(slices.Clone(payload)) })
 	if err != nil {
 		return err
 	}
@@ -161,22 +186,43 @@ type secret [2]uint64
 
 func (s secret) hash(key []byte) uint64 { return siphash.Hash(s[0], s[1], key) }
 
-// Mark returns the checkpoint that would survive a power cut.
-func (t *Tree) Mark() uint64 {
+// Marks implements variant.Store.
+func (t *Tree) Marks() (oldest, newest uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.mark
+	return t.oldest, t.newest
 }
+
+// Switched implements variant.Converter.
+func (t *Tree) Switched(rules meta.Rules) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if rules < layeredRules || t.isLayered.Swap(true) {
+		return nil
+	}
+	// These were left for a commit that would have spooled them all.
+	for b := range t.level.Load().all() {
+		if b.isUnsaved {
+			t.makeSpooled(b)
+		}
+	}
+	return nil
+}
+
+// layeredRules came with the layered format.
+const layeredRules meta.Rules = 8
 
 // Apply adds a sorted batch, and makes the tree that checkpoint.
 func (t *Tree) Apply(checkpoint uint64, changes record.Batch) error {
-	return t.apply(checkpoint, changes, bulkBytes)
+	return t.apply(checkpoint, changes, bulkBytes, maxBufferBytes)
 }
 
 // Load adds a sorted batch that belongs to no checkpoint.
-func (t *Tree) Load(records record.Batch) error { return t.apply(0, records, graftBytes) }
+func (t *Tree) Load(records record.Batch) error {
+	return t.apply(0, records, graftBytes, maxLoadedBytes)
+}
 
-func (t *Tree) apply(checkpoint uint64, changes record.Batch, minGraftBytes int) error {
+func (t *Tree) apply(checkpoint uint64, changes record.Batch, minGraftBytes, maxBranchBytes int) error {
 	err := t.disk.checkFiles()
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -186,29 +232,33 @@ func (t *Tree) apply(checkpoint uint64, changes record.Batch, minGraftBytes int)
 	}
 	t.add(changes, minGraftBytes)
 	t.applied = max(t.applied, checkpoint)
-	return t.makeRoom()
+	t.isCommitted = false
+	t.turnWheel(len(changes))
+	return t.makeRoom(maxBranchBytes)
 }
 
 func (t *Tree) add(changes record.Batch, minGraftBytes int) {
 	t.edition.Add(1)
 	defer t.edition.Add(1)
-	now := time.Now()
+	now := t.now()
 	for share := range t.level.Load().shares(changes) {
 		if len(share.changes) >= minGraftBytes && share.branch.endsBefore(share.changes) {
 			t.graft(share.branch, share.changes)
 		} else {
 			t.noteGrowth(share.branch, share.branch.take(share.changes, t.secret, now))
+			t.noteUnsaved(share.branch, t.applied)
 		}
 	}
 	t.refreshCaches(changes)
-	t.commitWithin(commitDelay)
 }
 
 // graft gives records that lie beyond all those of a branch a new branch of their own. So the batches
 // of a resync are drained side by side, and none is copied from one buffer to the next meanwhile.
 func (t *Tree) graft(b *branch, records record.Batch) {
 	first, _, _ := records.Next()
-	grafted := newBranch(slices.Clone(first.Key), contents{buffer: adopt(records)}, time.Now())
+	grafted := newBranch(slices.Clone(first.Key), contents{buffer: adopt(records)})
+	grafted.oldest = t.now()
+	t.noteUnsaved(grafted, t.applied)
 	t.noteGrowth(grafted, grafted.contents.Load().buffer.memory())
 	t.level.Store(t.level.Load().replacing(b, b, grafted))
 }
@@ -217,6 +267,9 @@ func (t *Tree) graft(b *branch, records record.Batch) {
 // hold, and gives back the room that the file needed for rewriting.
 func (t *Tree) Close() error {
 	deadline := time.Now().Add(closingTime)
+	t.isClosing.Store(true)
+	// A plan passes over the branches that are being drained.
+	t.drainAll(func() {}, deadline)
 	t.drainAll(t.planClosing, deadline)
 	err := t.Flush()
 	if err == nil {
@@ -228,5 +281,6 @@ func (t *Tree) Close() error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.closed = true
+	t.press()
 	return errors.Join(err, t.disk.close(), t.leaves.Close())
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -17,7 +16,9 @@ import (
 
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/variant"
+	"ledgerline/internal/daemon/background"
 	"ledgerline/internal/daemon/pagecache"
+	"ledgerline/meta"
 )
 
 // smallMemory makes the buffers overflow, and the caches evict, with a few megabytes of records.
@@ -25,7 +26,7 @@ const smallMemory = 4 << 20
 
 func optionsFor(t *testing.T, dir string) variant.Options {
 	reader := pagecache.New(dir)
-	return variant.Options{Dir: dir, MemoryBytes: smallMemory, Reader: reader}
+	return variant.Options{Dir: dir, MemoryBytes: smallMemory, Reader: reader, Writer: background.Alone()}
 }
 
 func check(t *testing.T, err error) {
@@ -33,6 +34,17 @@ func check(t *testing.T, err error) {
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+func oldestOf(tree *Tree) uint64 {
+	oldest, _ := tree.Marks()
+	return oldest
+}
+
+// inBothFormats gives a test the rules to tell its trees of.
+func inBothFormats(t *testing.T, test func(t *testing.T, rules meta.Rules)) {
+	t.Run("flat", func(t *testing.T) { test(t, layeredRules-1) })
+	t.Run("layered", func(t *testing.T) { test(t, layeredRules) })
 }
 
 type records map[string]string
@@ -84,11 +96,14 @@ func lookUp(tree *Tree, key []byte) ([]byte, error) {
 	return query.Value, err
 }
 
-func TestQueriesAgreeWithAMapWhileBranchesDrain(t *testing.T) {
+func TestQueriesAgreeWithAMapWhileBranchesDrain(t *testing.T) { inBothFormats(t, testQueries) }
+
+func testQueries(t *testing.T, rules meta.Rules) {
 	const keys = 40_000
 	random := rand.New(rand.NewPCG(1, 1))
 	tree, err := Open(optionsFor(t, t.TempDir()))
 	check(t, err)
+	check(t, tree.Switched(rules))
 	// This reader fills the caches while batches are added, and reads extents while they are reclaimed.
 	var done atomic.Bool
 	var reading sync.WaitGroup
@@ -134,100 +149,6 @@ func TestQueriesAgreeWithAMapWhileBranchesDrain(t *testing.T) {
 	check(t, tree.Close())
 }
 
-// A fragileDisk keeps an image of what a power cut would leave at each change of the root, and at some writes.
-// Blocks that have not been synced hold rubbish in it.
-type fragileDisk struct {
-	folder
-	t        *testing.T
-	mu       sync.Mutex
-	unsynced []run
-	writes   int
-	images   []string
-}
-
-func (d *fragileDisk) writeLeaves(blocks []byte, offset int64) error {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.unsynced = append(d.unsynced, run{offset / blockBytes, int64(len(blocks) / blockBytes)})
-	d.writes++
-	if d.writes%16 == 0 {
-		d.cutPower()
-	}
-	return d.folder.writeLeaves(blocks, offset)
-}
-
-func (d *fragileDisk) truncateLeaves(size int64) error {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	defer d.cutPower()
-	return d.folder.truncateLeaves(size)
-}
-
-func (d *fragileDisk) syncLeaves() error {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.unsynced = nil
-	return nil
-}
-
-func (d *fragileDisk) replaceRoot(write func(io.Writer) error) error {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	defer d.cutPower()
-	return d.folder.replaceRoot(write)
-}
-
-func (d *fragileDisk) cutPower() {
-	image := d.t.TempDir()
-	root, _ := os.ReadFile(filepath.Join(d.dir, rootName))
-	leaves, _ := os.ReadFile(filepath.Join(d.dir, leavesName))
-	for _, r := range d.unsynced {
-		for i := r.start * blockBytes; i < min(r.end()*blockBytes, int64(len(leaves))); i++ {
-			leaves[i] = 0xa5
-		}
-	}
-	err := errors.Join(
-		os.WriteFile(filepath.Join(image, rootName), root, 0o600),
-		os.WriteFile(filepath.Join(image, nextRootName), root[:len(root)/2], 0o600),
-		os.WriteFile(filepath.Join(image, leavesName), leaves, 0o600))
-	if err != nil {
-		d.t.Error(err)
-	}
-	d.images = append(d.images, image)
-}
-
-func TestAPowerCutLeavesExactlyTheMarkedCheckpoint(t *testing.T) {
-	random := rand.New(rand.NewPCG(2, 2))
-	options := optionsFor(t, t.TempDir())
-	disk := &fragileDisk{folder: folder{dir: options.Dir}, t: t}
-	tree, err := open(options, disk)
-	check(t, err)
-	states := []records{{}}
-	for checkpoint := 1; checkpoint <= 40; checkpoint++ {
-		states = append(states, maps.Clone(states[checkpoint-1]))
-		check(t, tree.Apply(uint64(checkpoint), states[checkpoint].change(random, 10_000)))
-		if checkpoint%5 == 0 {
-			check(t, tree.Flush())
-		}
-	}
-	check(t, tree.Close())
-	var lastMark uint64
-	for _, image := range disk.images {
-		survivor, err := Open(optionsFor(t, image))
-		check(t, err)
-		found, err := scanAll(survivor)
-		check(t, err)
-		if survivor.Mark() < lastMark || !maps.Equal(found, states[survivor.Mark()]) {
-			t.Fatalf("an image with the mark %d, after one with %d, has other records than that checkpoint", survivor.Mark(), lastMark)
-		}
-		lastMark = survivor.Mark()
-		check(t, survivor.Close())
-	}
-	if lastMark != 40 || disk.writes < 32 {
-		t.Errorf("the last image has the mark %d, after %d writes", lastMark, disk.writes)
-	}
-}
-
 // filled returns the folder of a closed store whose leaves were written once, so that all its blocks are in use.
 func filled(t *testing.T) (variant.Options, records) {
 	options := optionsFor(t, t.TempDir())
@@ -271,7 +192,7 @@ func TestDamageIsReportedAndNeverReturned(t *testing.T) {
 
 func TestALaterFormatIsLeftAlone(t *testing.T) {
 	options, _ := filled(t)
-	later := appendFrame(nil, 0, []byte("ledgerline bolt 4"))
+	later := appendFrame(nil, 0, []byte("ledgerline bolt 5"))
 	path := filepath.Join(options.Dir, rootName)
 	check(t, os.WriteFile(path, later, 0o600))
 	_, err := Open(options)
@@ -321,7 +242,9 @@ func (d *countingDisk) writeLeaves(blocks []byte, offset int64) error {
 }
 
 // Each life ends as in a crash, so the next finds its buffers in reels that several lives have written.
-func TestTheSpoolTakesOnlyWhatIsNewAndStaysBounded(t *testing.T) {
+func TestTheSpoolTakesOnlyWhatIsNewAndStaysBounded(t *testing.T) { inBothFormats(t, testSpool) }
+
+func testSpool(t *testing.T, rules meta.Rules) {
 	const keys, lives, commits = 4000, 10, 40
 	random := rand.New(rand.NewPCG(6, 6))
 	options := optionsFor(t, t.TempDir())
@@ -329,9 +252,10 @@ func TestTheSpoolTakesOnlyWhatIsNewAndStaysBounded(t *testing.T) {
 	want := records{}
 	var checkpoint uint64
 	for life := range lives {
-		disk := &countingDisk{folder: folder{dir: options.Dir}}
+		disk := &countingDisk{folder: folder{dir: options.Dir, writer: options.Writer}}
 		tree, err := open(options, disk)
 		check(t, err)
+		check(t, tree.Switched(rules))
 		found, err := scanAll(tree)
 		check(t, err)
 		if !maps.Equal(found, want) {
@@ -348,7 +272,7 @@ func TestTheSpoolTakesOnlyWhatIsNewAndStaysBounded(t *testing.T) {
 			check(t, tree.Apply(checkpoint, batch.Sorted()))
 			check(t, tree.Flush())
 		}
-		tree.drainAll(func() {}, time.Now())
+		rest(tree)
 		check(t, tree.Flush())
 		check(t, errors.Join(disk.close(), tree.leaves.Close()))
 		// The changes of a life take 4 MB, and so do all the records.
@@ -364,7 +288,7 @@ func TestDeletedEntriesDoNotStayInAListingsWay(t *testing.T) {
 	options.MemoryBytes = 1 << 30
 	tree, err := Open(options)
 	check(t, err)
-	settle := func() { tree.drainAll(func() { tree.plan(time.Now()) }, time.Now().Add(time.Hour)) }
+	settle := func() { tree.drainAll(func() { tree.plan() }, time.Now().Add(time.Hour)) }
 	var made, removed record.Batch
 	for i := range files {
 		key := fmt.Appendf(nil, "e%09d", i)
@@ -378,35 +302,6 @@ func TestDeletedEntriesDoNotStayInAListingsWay(t *testing.T) {
 	left := tree.level.Load().count()
 	if left != 1 {
 		t.Errorf("%d branches are left for a listing to pass over", left)
-	}
-	check(t, tree.Close())
-}
-
-func TestBranchesThatGoQuietTogetherAreDrainedAtAPace(t *testing.T) {
-	options := optionsFor(t, t.TempDir())
-	options.MemoryBytes = 1 << 30
-	tree, err := Open(options)
-	check(t, err)
-	var made, changed record.Batch
-	for i := range 300_000 {
-		key := fmt.Appendf(nil, "e%09d", i)
-		made.Put(key, make([]byte, 60))
-		if i%8 == 0 {
-			changed.Put(key, make([]byte, 61))
-		}
-	}
-	check(t, tree.Apply(1, made))
-	tree.drainAll(func() { tree.plan(time.Now()) }, time.Now().Add(time.Hour))
-	check(t, tree.Apply(2, changed))
-	plannedBytes := 0
-	tree.drainAll(func() {
-		tree.plan(time.Now().Add(2 * quietTime))
-		for _, b := range tree.due {
-			plannedBytes += b.contents.Load().drainBytes()
-		}
-	}, time.Now().Add(time.Hour))
-	if plannedBytes == 0 || plannedBytes > 2<<20 {
-		t.Errorf("one plan drains %d bytes of a store of 20 MB", plannedBytes)
 	}
 	check(t, tree.Close())
 }

@@ -87,12 +87,14 @@ func warmFilters(branches []*branch, hashes []uint64) {
 			word, _ := filterBits(hashes[i], len(c.buffer.filter))
 			prefetch.Value(&c.buffer.filter[word])
 		}
-		prefetch.Value(c.extent)
+		for _, e := range c.layers() {
+			prefetch.Value(&e.filter)
+		}
 	}
 	for i, c := range found {
-		if c.extent != nil {
-			word, _ := filterBits(hashes[i], len(c.extent.filter)/8)
-			prefetch.Value(&c.extent.filter[8*word])
+		for _, e := range c.layers() {
+			word, _ := filterBits(hashes[i], len(e.filter)/8)
+			prefetch.Value(&e.filter[8*word])
 		}
 	}
 }
@@ -100,7 +102,7 @@ func warmFilters(branches []*branch, hashes []uint64) {
 // warmIndexes asks for the fences of some windows' extents, unless those are so long that a search reads far less.
 func warmIndexes(windows []window) {
 	for i := range windows {
-		if e := windows[i].extent; e != nil {
+		if e := windows[i].spans[0].extent; e != nil {
 			warmFront(e.index[:len(e.index)-len(e.filter)], 1024)
 		}
 	}

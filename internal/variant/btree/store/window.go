@@ -2,24 +2,34 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"math/bits"
 
-	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/variant"
 )
 
-// A window is some adjacent leaves of a branch, seen through its buffer.
+// A window is some adjacent leaves in each layer of a branch, seen through its buffer.
 type window struct {
 	*contents
 	// It shows the keys from low up to but not including high, which is nil if there is no end.
 	low, high []byte
-	// Those are all in the leaves from first up to but not including end.
-	first, end int
-	// blocks has those leaves, once they have been read.
-	blocks []byte
+	// spans has the leaves in which those are, by layer. A layer may be left out.
+	spans [maxLayers]span
+	// showsDeletions is for making a patch, which must go on hiding what the layers below it have.
+	showsDeletions bool
 	// passed counts the deletions that the last walk through it has passed over.
 	passed int
 }
+
+// A span is an extent's leaves from first up to but not including end.
+type span struct {
+	extent     *extent
+	first, end int
+	// blocks has those leaves, once they have been read.
+	blocks []byte
+}
+
+func (s *span) leaf(i int) ([]byte, error) { return s.extent.leaf(s.blocks, s.first, i) }
 
 // spareChanges is how many more buffered changes a window may have than the records that are wanted of it.
 const spareChanges = 256
@@ -30,20 +40,25 @@ func (t *Tree) windowFrom(low, high []byte, records int) window {
 	b, branchHigh := t.level.Load().find(low)
 	w := window{contents: b.contents.Load(), low: low, high: lesser(high, branchHigh)}
 	w.high = lesser(w.high, w.buffer.keyAfter(low, records+spareChanges))
-	if w.extent == nil {
-		return w
+	for i, e := range w.layers() {
+		first := e.index.find(low)
+		w.spans[i] = span{extent: e, first: first}
+		// The first leaf may have nothing that is wanted, and the last is needed only in part.
+		enough := first + 2 + records*e.index.leaves()/e.records
+		if enough < e.index.leaves() && (w.high == nil || enough <= e.index.find(w.high)) {
+			w.high = e.index.fence(enough)
+			w.spans[i].end = enough
+		}
 	}
-	index := w.extent.index
-	w.first = index.find(low)
-	w.end = index.leaves()
-	if w.high != nil {
-		w.end = max(index.find(w.high), w.first) + 1
+	for i, e := range w.layers() {
+		s := &w.spans[i]
+		s.end = cmp.Or(s.end, e.index.leaves())
+		if w.high != nil {
+			s.end = min(s.end, max(e.index.find(w.high), s.first)+1)
+		}
 	}
-	// The first leaf may have nothing that is wanted, and the last is needed only in part.
-	enough := w.first + 2 + records*index.leaves()/w.extent.records
-	if enough < w.end {
-		w.end = enough
-		w.high = index.fence(enough)
+	if w.depth > 1 {
+		b.patchReads.Add(int64(w.depth - 1))
 	}
 	return w
 }
@@ -57,120 +72,81 @@ func lesser(a, b []byte) []byte {
 }
 
 // isStale says that the blocks may have been written again before they were read.
-func (w *window) isStale() bool { return w.extent != nil && w.extent.reclaimed.Load() }
+func (w *window) isStale() bool {
+	for i := range w.spans {
+		e := w.spans[i].extent
+		if e != nil && e.reclaimed.Load() {
+			return true
+		}
+	}
+	return false
+}
 
 // each yields the window's records until yield returns false.
 func (w *window) each(yield func(*row) bool) error { return w.eachOrRun(yield, nil) }
 
 // eachOrRun is each, but lets takeRun, if that is not nil, take some of what follows a record in its leaf, up to the next change.
 func (w *window) eachOrRun(yield func(*row) bool, takeRun func(r *row, rest, until []byte) []byte) error {
-	changes := w.changes()
+	changes := walks.Get().(*pendingChanges)
+	defer changes.release()
+	changes.begin(w)
 	defer func() { w.passed = changes.passed }()
 	r := rows.Get().(*row)
 	defer r.release()
-	for i := w.first; i < w.end; i++ {
-		leaf, err := w.extent.leaf(w.blocks, w.first, i)
+	base := &w.spans[0]
+	for i := base.first; i < base.end; i++ {
+		leaf, err := base.leaf(i)
 		if err != nil {
 			return err
 		}
 		var low []byte
-		if i == w.first {
+		if i == base.first {
 			low = w.low
 		}
 		for rest, found := r.seek(leaf, low); found; rest, found = r.next(rest) {
-			if i == w.end-1 && w.high != nil && bytes.Compare(r.key, w.high) >= 0 {
+			if i == base.end-1 && w.high != nil && bytes.Compare(r.key, w.high) >= 0 {
 				break
 			}
 			superseded, more := false, true
-			if changes.next < changes.end {
+			if changes.upcoming != nil {
 				superseded, more = changes.yieldThrough(r.key, yield)
 			}
-			if more && !superseded {
-				more = yield(r)
+			if !more || changes.err != nil {
+				return changes.err
 			}
-			if !more {
+			if superseded {
+				continue
+			}
+			if !yield(r) {
 				return nil
 			}
-			if takeRun != nil && !superseded {
-				rest = takeRun(r, rest, changes.upcoming.Key)
+			if takeRun != nil {
+				rest = takeRun(r, rest, changes.upcomingKey())
 			}
 		}
 	}
 	changes.yieldThrough(nil, yield)
-	return nil
-}
-
-// pendingChanges is what is left of a window's part of the buffer.
-type pendingChanges struct {
-	buffer    *buffer
-	next, end int
-	// upcoming is the change at next. Its key is nil if it has not been looked at.
-	upcoming record.Change
-	row      row
-	// The changes before warmed have been asked for.
-	warmed int
-	// passed counts the deletions before next.
-	passed int
-}
-
-func (w *window) changes() pendingChanges {
-	p := pendingChanges{buffer: &w.buffer, end: len(w.buffer.order)}
-	p.next, _ = w.buffer.seek(0, w.low)
-	if w.high != nil {
-		p.end, _ = w.buffer.seek(p.next, w.high)
-	}
-	p.warmed = p.next
-	p.warm()
-	return p
-}
-
-func (p *pendingChanges) warm() {
-	for ; p.warmed < min(p.next+changesAhead, p.end); p.warmed++ {
-		p.buffer.warm(p.warmed, usualChangeBytes)
-	}
-}
-
-// yieldThrough yields the buffered records up to and including a key, or all if that is nil.
-func (p *pendingChanges) yieldThrough(key []byte, yield func(*row) bool) (hadKey, more bool) {
-	for p.next < p.end && !hadKey {
-		if p.upcoming.Key == nil {
-			p.warm()
-			p.upcoming = p.buffer.at(p.next)
-		}
-		order := bytes.Compare(p.upcoming.Key, key)
-		if key != nil && order > 0 {
-			break
-		}
-		hadKey = order == 0
-		change := p.upcoming
-		p.next++
-		p.passed += deletionsIn(change)
-		p.upcoming.Key = nil
-		p.row.key = change.Key
-		p.row.tail = change.Value
-		if !change.Deleted && !yield(&p.row) {
-			return hadKey, false
-		}
-	}
-	return hadKey, true
+	return changes.err
 }
 
 // readWindows reads the leaves of all the windows at once. Their memory is lent until release is called.
 func (t *Tree) readWindows(windows []window) (release func(), err error) {
 	reads := make([]variant.Read, 0, len(windows))
-	readers := make([]int, 0, warmBatch)
-	sizes := make([]int, 0, warmBatch)
+	spans := make([]*span, 0, 2*warmBatch)
+	sizes := make([]int, 0, 2*warmBatch)
 	for i := range windows {
-		if w := &windows[i]; w.first < w.end {
-			offset, blocks := w.extent.read(w.first, w.end)
-			reads = append(reads, variant.Read{Offset: offset})
-			readers = append(readers, i)
-			sizes = append(sizes, blocks)
+		for j := range windows[i].spans {
+			if s := &windows[i].spans[j]; s.first < s.end {
+				offset, blocks := s.extent.read(s.first, s.end)
+				reads = append(reads, variant.Read{Offset: offset})
+				spans = append(spans, s)
+				sizes = append(sizes, blocks)
+			}
 		}
 	}
 	release, err = t.readAll(reads, func(i int) int { return sizes[i] })
-	for i, reader := range readers {
-		windows[reader].blocks = reads[i].Into[:reads[i].Filled]
+	for i, s := range spans {
+		s.blocks = reads[i].Into[:reads[i].Filled]
 	}
 	return release, err
 }
