@@ -45,6 +45,8 @@ type lead struct {
 	wantsSubdirectory, wantsParent bool
 	// lacksEntry says that the last record which it wanted is known not to exist.
 	lacksEntry bool
+	// isBroken says that the descent has ended at a name which is known to be no subdirectory.
+	isBroken bool
 }
 
 func (l *lead) start() uint64 { return max(l.at, meta.Root) }
@@ -235,7 +237,8 @@ func (s *surveyor) descendAll() (more bool) {
 	for i, key := range s.keys {
 		l := s.owners[i]
 		// A step that needs the disk ends the descent too.
-		value, _ := s.task.peekBy(&s.hints[i], key)
+		value, known := s.task.peekBy(&s.hints[i], key)
+		l.isBroken = known && value == nil
 		s.task.descend(&l.descent, l.name, value)
 	}
 	return len(s.keys) > 0
@@ -244,11 +247,13 @@ func (s *surveyor) descendAll() (more bool) {
 // arrive gives a lead's call its head start, and wants the records at the end of the path.
 func (s *surveyor) arrive(t *task, l *lead) {
 	r := l.route
-	if r == nil || len(r.path) < len(l.path) {
+	isShort := r == nil || len(r.path) < len(l.path)
+	if isShort && !l.isBroken {
 		return
 	}
+	// The declaration goes on from a path's break, and need not find the way there again.
 	h, found := t.headStartBy(r, l.at, l.wholePath)
-	if !found {
+	if !found || isShort {
 		return
 	}
 	name := strings.TrimRight(l.wholePath[h.restStart:], "/")

@@ -22,7 +22,7 @@ type draft struct {
 	records []byte
 	// count includes the deletions.
 	count, deletions int
-	// hashes has those of its keys that belong in the filter.
+	// hashes has those of its keys that belong in the filter and, in a patch, those of the groups that begin in it.
 	hashes []uint64
 }
 
@@ -62,6 +62,9 @@ func (p *packer) add(r *row) bool {
 		p.verbatim = nil
 		p.last = fields{}
 		leaf.records = appendRow(leaf.records, nil, &p.last, r)
+	}
+	if p.isPatch && len(r.key) >= groupBytes && !bytes.HasPrefix(p.lastKey, r.key[:groupBytes]) {
+		leaf.hashes = append(leaf.hashes, p.tree.secret.hash(r.key[:groupBytes]))
 	}
 	p.lastKey = append(p.lastKey[:0], r.key...)
 	p.note(leaf, r.key)

@@ -160,16 +160,22 @@ func (t *Tree) Fetch(queries []*Query) error {
 	return nil
 }
 
-var windowRoom = sync.Pool{New: func() any { return new([fetchBatch]window) }}
+// A fetchRoom has the queries that wait for a read, and their windows. On the stack, it would have to grow in every new goroutine.
+type fetchRoom struct {
+	queries [fetchBatch]*Query
+	windows [fetchBatch]window
+}
+
+var fetchRooms = sync.Pool{New: func() any { return new(fetchRoom) }}
 
 func (t *Tree) tryFetch(queries []*Query) (unanswered []*Query, err error) {
 	edition := t.edition.Load()
-	lent := windowRoom.Get().(*[fetchBatch]window)
-	defer windowRoom.Put(lent)
-	windows := lent[:len(queries)]
+	room := fetchRooms.Get().(*fetchRoom)
+	defer fetchRooms.Put(room)
+	defer clear(room.queries[:len(queries)])
+	windows := room.windows[:len(queries)]
 	defer clear(windows)
-	var room [fetchBatch]*Query
-	open := room[:0]
+	open := room.queries[:0]
 	for _, q := range queries {
 		w := &windows[len(open)]
 		if q.End != nil {

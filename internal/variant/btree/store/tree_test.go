@@ -249,6 +249,7 @@ func testSpool(t *testing.T, rules meta.Rules) {
 	random := rand.New(rand.NewPCG(6, 6))
 	options := optionsFor(t, t.TempDir())
 	options.MemoryBytes = 1 << 30
+	options.Writer = carelessWriter{}
 	want := records{}
 	var checkpoint uint64
 	for life := range lives {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -211,7 +212,7 @@ func TestAPowerCutLosesNothingThatTheMarksPromise(t *testing.T) {
 			t.Errorf("the image of checkpoint %d is not in the flat format", newest)
 		}
 		mixed += min(int(newest-oldest), 1)
-		patched += deepest(survivor) / maxLayers
+		patched += min(deepest(survivor)/3, 1)
 		lastOldest, lastNewest = oldest, newest
 	}
 	disk := &fragileDisk{folder: folder{dir: options.Dir, writer: options.Writer}, random: random, inspect: inspect, image: t.TempDir()}
@@ -230,7 +231,7 @@ func TestAPowerCutLosesNothingThatTheMarksPromise(t *testing.T) {
 	}
 	check(t, errors.Join(tree.Close(), disk.err))
 	if lastOldest != checkpoints || mixed == 0 || patched == 0 {
-		t.Errorf("the last image has the mark %d; %d had two marks, and %d all their patches", lastOldest, mixed, patched)
+		t.Errorf("the last image has the mark %d; %d had two marks, and %d several patches", lastOldest, mixed, patched)
 	}
 }
 
@@ -470,5 +471,36 @@ func TestAWriterThatRestsHoldsUpNoCallAndIsPressed(t *testing.T) {
 		t.Errorf("after two laps without a write the tree presses by %v, or has other records", writer.share.Load())
 	}
 	writer.Unlock()
+	check(t, tree.Close())
+}
+
+func TestAListingReadsOnlyThePatchesOfItsDirectory(t *testing.T) {
+	const directories, files = 300, 8
+	stemOf := func(directory int) []byte { return binary.BigEndian.AppendUint64([]byte("e"), uint64(directory)) }
+	options := roomyOptions(t)
+	tree, clock := openTimed(t, options, &folder{dir: options.Dir, writer: options.Writer}, layeredRules)
+	var made, changed record.Batch
+	for i := range directories * files {
+		key := append(stemOf(i/files), byte(i%files))
+		made.Put(key, make([]byte, 60))
+		if i/files%4 == 0 {
+			changed.Add(record.Change{Key: key, Value: make([]byte, 90), Deleted: i%files == 0})
+		}
+	}
+	for i, batch := range []record.Batch{made, nil, changed, nil} {
+		clock.pass(lapTime * time.Duration(i%2))
+		check(t, tree.Apply(uint64(i+1), batch))
+		rest(tree)
+	}
+	var listed record.Batch
+	for directory := range directories {
+		q := &Query{Key: stemOf(directory), End: stemOf(directory + 1), Limit: 100}
+		check(t, tree.Fetch([]*Query{q}))
+		listed = append(listed, q.Records...)
+	}
+	reads := tree.level.Load().branchAt(stemOf(0)).patchReads.Load()
+	if reads < directories/4 || reads > directories/3 || !bytes.Equal(listed, after(made, changed)) {
+		t.Errorf("%d listings read the patch %d times, or gave other records", directories, reads)
+	}
 	check(t, tree.Close())
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"math/bits"
 
 	"ledgerline/internal/core/variant"
@@ -40,7 +41,15 @@ func (t *Tree) windowFrom(low, high []byte, records int) window {
 	b, branchHigh := t.level.Load().find(low)
 	w := window{contents: b.contents.Load(), low: low, high: lesser(high, branchHigh)}
 	w.high = lesser(w.high, w.buffer.keyAfter(low, records+spareChanges))
+	var group uint64
+	isOneGroup := w.depth > 1 && isWithinAGroup(low, high)
+	if isOneGroup {
+		group = t.secret.hash(low[:groupBytes])
+	}
 	for i, e := range w.layers() {
+		if i > 0 && isOneGroup && !e.filter.mayHold(group) {
+			continue
+		}
 		first := e.index.find(low)
 		w.spans[i] = span{extent: e, first: first}
 		// The first leaf may have nothing that is wanted, and the last is needed only in part.
@@ -52,15 +61,30 @@ func (t *Tree) windowFrom(low, high []byte, records int) window {
 	}
 	for i, e := range w.layers() {
 		s := &w.spans[i]
+		if s.extent == nil {
+			continue
+		}
 		s.end = cmp.Or(s.end, e.index.leaves())
 		if w.high != nil {
 			s.end = min(s.end, max(e.index.find(w.high), s.first)+1)
 		}
-	}
-	if w.depth > 1 {
-		b.patchReads.Add(int64(w.depth - 1))
+		if i > 0 {
+			b.patchReads.Add(1)
+		}
 	}
 	return w
+}
+
+// A group is the keys that share their first groupBytes, a table and a number: the entries of a directory, or the backlinks of a file.
+const groupBytes = 9
+
+// isWithinAGroup reports whether all the keys from low up to but not including high belong to one.
+func isWithinAGroup(low, high []byte) bool {
+	if len(low) < groupBytes || len(high) < groupBytes || low[0] != high[0] {
+		return false
+	}
+	first, last := binary.BigEndian.Uint64(low[1:]), binary.BigEndian.Uint64(high[1:])
+	return first == last || len(high) == groupBytes && last-first == 1
 }
 
 // lesser returns the lower of two ends, of which nil is the highest.
