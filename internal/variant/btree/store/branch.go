@@ -64,7 +64,7 @@ func newBranch(low []byte, c contents) *branch {
 }
 
 // take buffers a sorted batch, and returns by how much the buffer's memory has grown.
-func (b *branch) take(changes record.Batch, s secret, now time.Time) int64 {
+func (b *branch) take(changes record.Batch, s secret, growth float64, now time.Time) int64 {
 	old := b.contents.Load()
 	if len(old.buffer.order) == 0 {
 		b.oldest = now
@@ -72,14 +72,14 @@ func (b *branch) take(changes record.Batch, s secret, now time.Time) int64 {
 	kept := old.buffer
 	// A drain tells the changes that it has missed by where they lie in the log.
 	if !b.draining && kept.isWorthCompacting(len(changes)) {
-		kept, b.spooled.logBytes = kept.compacted(len(changes), b.spooled.logBytes)
+		kept, b.spooled.logBytes = kept.compacted(len(changes), b.spooled.logBytes, growth)
 		// Under a new name little is written twice, and Open is spared all that the spool has under the old.
 		if b.spooled.logBytes < len(kept.log)/2 {
 			b.spooled.isStale = true
 		}
 	}
 	grown := *old
-	grown.buffer = kept.with(changes, s)
+	grown.buffer = kept.with(changes, s, growth)
 	b.contents.Store(&grown)
 	return grown.buffer.memory() - old.buffer.memory()
 }

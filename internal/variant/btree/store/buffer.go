@@ -182,14 +182,11 @@ func (b *buffer) shortenStem(length int) {
 	}
 }
 
-// A full log grows by one part in logGrowth. Room that waits to be filled is paid for in drains, and growing in garbage.
-const logGrowth = 5
-
 // newLog has all the capacity that the allocator rounds a size up to, so that this is both used and counted.
 func newLog(bytes int) record.Batch { return slices.Grow(record.Batch(nil), bytes) }
 
 // with returns the buffer's successor, which has a sorted batch too. A buffer may have only one.
-func (b buffer) with(changes record.Batch, s secret) buffer {
+func (b buffer) with(changes record.Batch, s secret, growth float64) buffer {
 	count, stem := measure(changes)
 	shared := sharedBytes(b.stem, stem)
 	if len(b.order) == 0 {
@@ -201,7 +198,7 @@ func (b buffer) with(changes record.Batch, s secret) buffer {
 	next.order = make([]entry, 0, len(b.order)+count)
 	needed := len(b.log) + len(changes)
 	if needed > cap(b.log) {
-		next.log = append(newLog(needed+len(b.log)/logGrowth), b.log...)
+		next.log = append(newLog(needed+int(growth*float64(len(b.log)))), b.log...)
 	}
 	next.log = append(next.log, changes...)
 	first, _, _ := next.log.Next()
@@ -251,10 +248,10 @@ func (b *buffer) isWorthCompacting(moreBytes int) bool {
 
 // compacted returns the buffer without what has been superseded, and with room for more than so many bytes.
 // The changes that came before the log had a given length stay in front of the others, and it says where they now end.
-func (b buffer) compacted(moreBytes, frontBytes int) (next buffer, frontEnd int) {
+func (b buffer) compacted(moreBytes, frontBytes int, growth float64) (next buffer, frontEnd int) {
 	liveBytes := b.liveBytes()
 	// One whose few records keep changing would otherwise be copied at every checkpoint.
-	roomBytes := max(liveBytes/logGrowth, min(b.deadBytes, liveBytes))
+	roomBytes := max(int(growth*float64(liveBytes)), min(b.deadBytes, liveBytes))
 	next = b
 	next.log = newLog(liveBytes + moreBytes + roomBytes)
 	next.order = make([]entry, len(b.order))

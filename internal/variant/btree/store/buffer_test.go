@@ -25,7 +25,7 @@ func TestCompactingKeepsTrackOfWhatIsSpooled(t *testing.T) {
 		batch = batch.Sorted()
 		all = append(all, batch...)
 		before := b.spooled
-		b.take(batch, secret{}, time.Time{})
+		b.take(batch, secret{}, 0.2, time.Time{})
 		if b.spooled.name == 0 || b.spooled.isStale {
 			b.spooled = spooling{}
 			spool = nil

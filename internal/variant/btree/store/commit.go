@@ -121,6 +121,9 @@ func (t *Tree) beginSave(isWhole bool) (s save) {
 	}
 	commits := isWhole || t.wantsCommit
 	t.wantsCommit = false
+	if commits {
+		t.gather()
+	}
 	if commits && !t.isCommitted && (isWhole || !t.isLayered.Load()) {
 		for b := range t.level.Load().all() {
 			// The next Open should find no garbage.

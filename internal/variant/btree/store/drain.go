@@ -32,6 +32,15 @@ func (t *Tree) bufferLimit() int64 {
 	return min(max(left, t.memoryBytes/10), t.memoryBytes/6)
 }
 
+// logGrowth is the share by which a full log grows. Room that waits to be filled is paid for in drains
+// if memory is short, and growing is paid for in copying and garbage.
+func (t *Tree) logGrowth() float64 {
+	if t.bufferedBytes < t.bufferLimit()*3/4 {
+		return 1
+	}
+	return 0.2
+}
+
 // noteGrowth is told by how much the memory of a branch's buffer has grown.
 func (t *Tree) noteGrowth(b *branch, bytes int64) {
 	t.bufferedBytes += bytes
@@ -202,8 +211,8 @@ type drain struct {
 	branch *branch
 	merged *contents
 	kept   int
-	// applied is the checkpoint that the tree showed when the drain began.
-	applied uint64
+	// Whatever it misses came after this checkpoint.
+	after uint64
 }
 
 func (t *Tree) drainDue() {
@@ -215,6 +224,9 @@ func (t *Tree) drainDue() {
 		b.isDue = false
 		b.draining = true
 		d := drain{b, b.contents.Load(), t.layersToKeep(b), t.applied}
+		if len(t.loose.batches) > 0 {
+			d.after = t.loose.after
+		}
 		t.mu.Unlock()
 		pieces, err := t.rewrite(d.merged, d.kept)
 		t.mu.Lock()
@@ -257,7 +269,6 @@ func (t *Tree) install(d drain, pieces []piece) {
 	missed := current.buffer.appendSince(nil, len(d.merged.buffer.log))
 	// A root may have counted on the spool for some of those, and no later one may lack them.
 	wereSpooled := b.spooled.logBytes > len(d.merged.buffer.log)
-	savedThrough := max(d.applied, b.savedThrough)
 	t.bufferedBytes -= current.buffer.memory()
 	if len(pieces) == 0 && (len(missed) > 0 || len(b.low) == 0) {
 		pieces = []piece{{}}
@@ -280,7 +291,7 @@ func (t *Tree) install(d drain, pieces []piece) {
 	}
 	now := t.now()
 	for share := range newLevel(successors).shares(missed) {
-		t.noteGrowth(share.branch, share.branch.take(share.changes, t.secret, now))
+		t.noteGrowth(share.branch, share.branch.take(share.changes, t.secret, t.logGrowth(), now))
 	}
 	if len(successors) == 1 {
 		// Nearly every drain ends so, and is spared a copy of the level.
@@ -303,7 +314,7 @@ func (t *Tree) install(d drain, pieces []piece) {
 		if len(successor.contents.Load().buffer.log) == 0 {
 			continue
 		}
-		t.noteUnsaved(successor, savedThrough)
+		t.noteUnsaved(successor, max(d.after, b.savedThrough))
 		if wereSpooled {
 			t.makeSpooled(successor)
 		}

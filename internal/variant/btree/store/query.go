@@ -284,6 +284,7 @@ func (q *Query) answerRange(w *window) error {
 // and the disk, past the caches. It reads more at a time the longer it goes on.
 func (t *Tree) Scan(start, end []byte, yield func(key, value []byte) bool) error {
 	const firstRecords, maxWindows = 256, 8
+	t.gatherFor(start, end)
 	for step := 0; end == nil || bytes.Compare(start, end) < 0; step++ {
 		var windows []window
 		low := start

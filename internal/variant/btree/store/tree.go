@@ -27,7 +27,7 @@ import (
 )
 
 // Tree is an open store. Peek, Fetch and Scan may be called at any time from any goroutine.
-// They see each record as it was at some moment during the call.
+// They see each record as it was at some moment during the call. Only Scan is for the loose tables.
 type Tree struct {
 	reader variant.Reader
 	writer variant.Writer
@@ -80,6 +80,7 @@ type Tree struct {
 	swollen map[*branch]bool
 	plans   int
 	wheel   wheel
+	loose   loose
 	// toSpool lists the branches that the next save adds to the spool.
 	toSpool []*branch
 	// isSaving says that a goroutine saves in the background, and wantsCommit that its next save should commit.
@@ -214,15 +215,19 @@ const layeredRules meta.Rules = 8
 
 // Apply adds a sorted batch, and makes the tree that checkpoint.
 func (t *Tree) Apply(checkpoint uint64, changes record.Batch) error {
-	return t.apply(checkpoint, changes, bulkBytes, maxBufferBytes)
+	return t.change(len(changes), maxBufferBytes, func() {
+		t.addCheckpoint(changes)
+		t.applied = max(t.applied, checkpoint)
+	})
 }
 
 // Load adds a sorted batch that belongs to no checkpoint.
 func (t *Tree) Load(records record.Batch) error {
-	return t.apply(0, records, graftBytes, maxLoadedBytes)
+	return t.change(len(records), maxLoadedBytes, func() { t.add(records, graftBytes, t.applied) })
 }
 
-func (t *Tree) apply(checkpoint uint64, changes record.Batch, minGraftBytes, maxBranchBytes int) error {
+// change has a function add so many bytes, unless the files have been harmed, and then makes room.
+func (t *Tree) change(bytes, maxBranchBytes int, add func()) error {
 	err := t.disk.checkFiles()
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -230,23 +235,24 @@ func (t *Tree) apply(checkpoint uint64, changes record.Batch, minGraftBytes, max
 		t.failure = errors.Join(t.failure, err)
 		return t.failure
 	}
-	t.add(changes, minGraftBytes)
-	t.applied = max(t.applied, checkpoint)
+	add()
 	t.isCommitted = false
-	t.turnWheel(len(changes))
+	t.turnWheel(bytes)
 	return t.makeRoom(maxBranchBytes)
 }
 
-func (t *Tree) add(changes record.Batch, minGraftBytes int) {
+// add buffers changes that came after a checkpoint.
+func (t *Tree) add(changes record.Batch, minGraftBytes int, after uint64) {
 	t.edition.Add(1)
 	defer t.edition.Add(1)
 	now := t.now()
+	growth := t.logGrowth()
 	for share := range t.level.Load().shares(changes) {
 		if len(share.changes) >= minGraftBytes && share.branch.endsBefore(share.changes) {
-			t.graft(share.branch, share.changes)
+			t.graft(share.branch, share.changes, after)
 		} else {
-			t.noteGrowth(share.branch, share.branch.take(share.changes, t.secret, now))
-			t.noteUnsaved(share.branch, t.applied)
+			t.noteGrowth(share.branch, share.branch.take(share.changes, t.secret, growth, now))
+			t.noteUnsaved(share.branch, after)
 		}
 	}
 	t.refreshCaches(changes)
@@ -254,11 +260,11 @@ func (t *Tree) add(changes record.Batch, minGraftBytes int) {
 
 // graft gives records that lie beyond all those of a branch a new branch of their own. So the batches
 // of a resync are drained side by side, and none is copied from one buffer to the next meanwhile.
-func (t *Tree) graft(b *branch, records record.Batch) {
+func (t *Tree) graft(b *branch, records record.Batch, after uint64) {
 	first, _, _ := records.Next()
 	grafted := newBranch(slices.Clone(first.Key), contents{buffer: adopt(records)})
 	grafted.oldest = t.now()
-	t.noteUnsaved(grafted, t.applied)
+	t.noteUnsaved(grafted, after)
 	t.noteGrowth(grafted, grafted.contents.Load().buffer.memory())
 	t.level.Store(t.level.Load().replacing(b, b, grafted))
 }

@@ -6,11 +6,11 @@ import "time"
 // there until the hand comes by, so what is overwritten within a lap never reaches the disk.
 const (
 	wheelSlots = 64
-	// commitSlots is how often a commit is made, so the oldest mark lags by a lap and a quarter.
+	// commitSlots is how often a commit is made, so the oldest mark lags by a lap and a quarter, or a little more.
 	commitSlots = wheelSlots / 4
 	// A lap takes lapTime, or less if it brings lapBytes of changes, which the host applies again after a crash.
 	lapTime  = 40 * time.Second
-	lapBytes = 512 << 20
+	lapBytes = 384 << 20
 )
 
 type wheel struct {
@@ -37,10 +37,10 @@ func (w *wheel) add(b *branch) {
 
 // noteUnsaved is told that a branch has taken changes that came after a checkpoint.
 func (t *Tree) noteUnsaved(b *branch, after uint64) {
-	if !b.isUnsaved {
-		b.isUnsaved = true
+	if !b.isUnsaved || after < b.savedThrough {
 		b.savedThrough = after
 	}
+	b.isUnsaved = true
 	t.wheel.add(b)
 }
 
@@ -56,6 +56,9 @@ func (t *Tree) turnWheel(changedBytes int) {
 	w.turnedAt = now
 	for w.passed < int(w.laps*wheelSlots) {
 		w.passed++
+		if w.passed%gatherSlots == 0 {
+			t.gather()
+		}
 		waiting := w.slots[w.passed%wheelSlots]
 		w.slots[w.passed%wheelSlots] = nil
 		for _, b := range waiting {

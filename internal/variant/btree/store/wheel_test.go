@@ -175,13 +175,14 @@ func TestAPowerCutLosesNothingThatTheMarksPromise(t *testing.T) {
 	random := rand.New(rand.NewPCG(2, 2))
 	history := []record.Batch{nil, everyKey(keys)}
 	for len(history) <= checkpoints {
-		// One table changes so little that it is spooled.
+		// One table changes so little that it is spooled, and another lies loose.
 		var batch record.Batch
 		for change := range scattered(random, keys, 150).All() {
 			if change.Key[0] == 'e' || random.IntN(16) == 0 {
 				batch.Add(change)
 			}
 		}
+		batch.Add(record.Change{Key: fmt.Append([]byte("r"), random.IntN(20)), Value: fmt.Append(nil, len(history)), Deleted: len(history)%4 == 0})
 		history = append(history, batch)
 	}
 	states := []record.Batch{nil}
@@ -296,7 +297,9 @@ func TestTheOldestMarkFollowsWithinAMinute(t *testing.T) {
 				reach, count = keys, 100
 			}
 			clock.pass(step)
-			check(t, tree.Apply(checkpoint, scattered(random, reach, count)))
+			batch := scattered(random, reach, count)
+			batch.Put([]byte("r"), nil)
+			check(t, tree.Apply(checkpoint, batch))
 			rest(tree)
 			if checkpoint > oldestOf(tree)+uint64(time.Minute/step) {
 				t.Fatalf("with a switch after %d, the oldest mark is %d at checkpoint %d", switched, oldestOf(tree), checkpoint)
