@@ -64,6 +64,8 @@ The gate's fill flatters this: neighbours were made within milliseconds, by one 
 
 ## How the buffer drains
 
+This is the first design. "The wheel and patches" has replaced its rules of ripeness, its pace and its commits.
+
 With random writes, a B+ tree costs one leaf for every few changes that reach it together. At 200 million files there are four
 million leaves and memory for about four million changes, so a leaf gets about two. Reading and writing each leaf by itself would then take
 40,000 reads and 40,000 writes a second from a disk that has 100,000 in all.
@@ -374,6 +376,63 @@ Every program ran at one of two speeds, so this shows only that the cost is smal
 **Linking by number among removed links** needed no change: the gaps of "Walks over deleted records" cover it, and the reach too. Each of a file's links, with names of 200 bytes, was removed, and a new one was made at the far end by its number.
 A pair took 207 µs of processor time with 5,000 links and 142 with 50,000, in one run with 500 pairs to a round (*busy*). The last `Link` of each round passed one deletion. **Each such `Link` still makes one fetch in the serial stage**, because its plan gives up at the run of deletions or is overtaken by them.
 The tests are in `rules/reach_test.go`, `rules/retries_test.go` and `rules/arrivals_test.go`. They count deletions, fetches and cells.
+
+## The wheel and patches
+
+In short runs a copy wrote 156 bytes an operation on `ingest` and 425 on `sweep`. The aims were 90 and 230, in the steady state. **They are missed**: `ingest` meets its aim for the first minute, and `sweep` for about two.
+
+The gate's checkpoints were recorded for ten minutes at a tenth of the scale (files, sessions, hot directories and rate), and replayed into the store alone by a made-up clock, with a tenth of the memory and of a lap's bytes.
+These are bytes an operation, one run each. The old figures leave out the root file, and the new ones count all that the `Writer` is given. Runs differ by about 5%.
+
+| | First minute, before; after | Minutes 6 to 10, before; after | Worst 5 s, before; after |
+|---|---|---|---|
+| `ingest`, 2 GiB | 134; 76 | 440; **170** | 876; 257 |
+| `ingest`, 7 GiB | 134; 76 | 337; **162** | 922; 272 |
+| `sweep`, 2 GiB | 402; 153 | 1,423; **399** | 1,976; 517 |
+| `sweep`, 7 GiB | 304; 150 | 998; **381** | 1,654; 525 |
+
+So the short runs had flattered the old store threefold. The new figures still creep up too, since both workloads make the store four or five times as large in ten minutes.
+
+With memory and laps scaled further, the same recording of `sweep` stands for a larger store. At 200 million files and 7 GiB, the first half hour took 4,865 bytes an operation before and 489 after.
+At 480 million and 10 GiB, the first 40 minutes took 8,491 and 504. Half of the operations are writes. No store of that size was run, and 2 billion files were not tried.
+
+**The roofline.** What lasts of an operation is 87 bytes on `ingest` (entries 51, backlinks 15, trash 13, directories 7) and 158 on `sweep` (entries 81, trash 58). Names and digests are random, and a sparse patch
+shares little, so a leaf is about as long as its changes. The aims thus allow each change to be written 1.0 and 1.5 times. A table that grows at scattered places is written once to be saved, and at least once more to be merged, if a listing is to take few reads.
+
+| Part | What it does |
+|---|---|
+| **Patches** | A buffer is written as a further extent over its branch's base, with a filter of 16 bits a key. A branch has five at most. That one write both saves the changes and frees their memory. |
+| Merging | A layer is merged when the patches above it have cost as much as it would, times their places. The base is drained at a load between 0.5 and 1.5, which differs by extent and by `Phase`, and at 2.5 times that in the trash. |
+| **The wheel** | Each branch has one of 64 slots, and is drained, patched or spooled when the hand passes. A lap takes 40 s or 384 MiB of changes. A commit comes four times a lap, and its root has two marks. |
+| The spool | It now takes only buffers that are too small for a patch. Its oldest reels are dropped as their buffers leave, and it is renewed in turn, not at once. |
+| Loose changes | Handles, leases, retry records and sessions stay in their batches for an eighth of a lap, and only what survives a merge is put in order. |
+| Groups in the filters | A patch's filter has each directory or inode too, so a small listing skips the patches that lack it. A branch whose patches have cost listings 2,048 reads is merged. |
+
+These are for minutes 6 to 10 with 2 GiB, on `ingest` and `sweep`, with laps of 512 MiB. Those marked * ran for eight or nine minutes. The wheel was not measured without patches.
+
+| Option | Bytes | |
+|---|---|---|
+| Three patches | 181; 413 | |
+| Three, and bases drained at twice the load * | 161; 394 | Up to three times the disk where records are overwritten. |
+| Seven, at twice the load | 144; 341 | A listing may take eight reads. |
+| Three, at twice the load, spooling until a buffer has half a base | 196; 467, and 170; 401 with 7 GiB | Memory buys nothing: the spool's write is as large as the patch's. |
+| **Five, with patience for the trash** | 171; 352 | |
+| That, with laps of 384 MiB, and loose changes | 170; 399 | Kept, for the time that replay takes. |
+
+**Two guesses were wrong.** One was that more memory would be the lever. Every change must be saved within a lap, so memory only matters once a store is so large that its buffers stay small. The other was that `sweep` only overwrites: over a third of its lasting bytes go into the trash.
+
+The store's processor time on `ingest`, side by side for 200 s (*busy*), was 4.1 µs an operation before, 3.5 with the wheel and patches, and 2.9 with loose changes and logs that double while memory is plentiful. Those last two were not measured apart.
+The wall time of `Apply` was 2.9, 2.5 and 2.0. The aim of 1.5 for a whole standby is missed. Most of what is left is the cache misses of visiting every branch at every checkpoint, and the copy of each buffer's order, which is 630 bytes of garbage an operation.
+A standby could leave every table loose, but `Start` would then have to put them in order, so that was not built.
+
+The oldest mark lagged by at most 32 s on `ingest` and 23 s on `sweep`. At 2 µs, that is up to 7.7 s of replay on the busy machine, where 5 are wanted. It was not timed on a quiet one. The ledger now absorbs a checkpoint beside the tree, which adds nothing to that.
+
+The costs: a listing of a directory that is being changed takes up to six reads, a store under load holds overwritten records until their base is drained, and a copy makes 200 to 600 writes a second, or over 1,000 in the large stores.
+
+Until a cell has switched to rules 8 there are no patches, and a commit once a lap spools everything, so that the files stay those of 0.6.0. The tests are in `store/wheel_test.go`.
+
+**Plans and the serial stage were profiled again, and hardly changed.** On `rearrange` (*busy*), reads of leaves were two fifths of a plan, and descents through directories a quarter. No function of `Apply` stood out.
+A plan now keeps the way to where a stale path breaks, which it used to find twice. That is work which grows under overload, but its gain was not measured.
 
 ## What went wrong
 

@@ -28,7 +28,7 @@ A whole resync was not measured. No format changes.
 
 ## Test
 
-`store.TestNoCommitOvertakesADrainThatHearsAFailure`, `store.TestAFailedWriteBackIsNotTakenForAMissingCall`, and
+`store.TestNoCommitOvertakesADrainThatHearsAFailure` and
 `varianttest.TestAStoreNeverWaitsTwiceAtOnceOnOneDescriptor`, which needs `strace`. Each fails without its part of the fix.
 
 The trials on Btrfs were run again, and each met a failed write. With the fix none of 640 broke, and without it 1 of 320.
