@@ -266,10 +266,7 @@ func TestWhatWasCommittedDuringADrainStaysCommitted(t *testing.T) {
 	check(t, tree.Flush())
 	close(disk.released)
 	rest(tree)
-	tree.mu.Lock()
-	tree.wantsCommit = true
-	tree.mu.Unlock()
-	check(t, tree.save(false))
+	commitAsTheWheelDoes(t, tree)
 
 	survivor, err := Open(options)
 	check(t, err)
@@ -506,4 +503,25 @@ func TestAListingReadsOnlyThePatchesOfItsDirectory(t *testing.T) {
 		t.Errorf("%d listings read the patch %d times, or gave other records", directories, reads)
 	}
 	check(t, tree.Close())
+}
+
+func TestTheMarkWaitsForLooseChanges(t *testing.T) {
+	options := roomyOptions(t)
+	tree, _ := openTimed(t, options, &folder{dir: options.Dir, writer: options.Writer}, layeredRules)
+	var batch record.Batch
+	batch.Put([]byte("r1"), []byte("reply"))
+	check(t, errors.Join(tree.Apply(1, nil), tree.Apply(2, batch), tree.Apply(3, nil)))
+	commitAsTheWheelDoes(t, tree)
+	oldest, newest := tree.Marks()
+	if oldest != 1 || newest != 3 || !bytes.Equal(everything(t, tree), batch) {
+		t.Errorf("the marks are %d and %d, want 1 and 3, or the record is missing", oldest, newest)
+	}
+	check(t, tree.Close())
+}
+
+func commitAsTheWheelDoes(t *testing.T, tree *Tree) {
+	tree.mu.Lock()
+	tree.wantsCommit = true
+	tree.mu.Unlock()
+	check(t, tree.save(false))
 }
