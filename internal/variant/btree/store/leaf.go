@@ -101,10 +101,10 @@ func (r *row) value() []byte {
 	return r.scratch
 }
 
-// takeApart sets the fields of a node and returns its tail, provided that value would give the same bytes back.
-func (f *fields) takeApart(value []byte) (tail []byte, isNode bool) {
+// takeApart sets the fields of a node and returns its tail, provided that value would give the same bytes back. Otherwise it returns the value.
+func (f *fields) takeApart(value []byte) (tail []byte) {
 	if len(value) == 0 || value[0] == plainForm || value[0] >= echoForm {
-		return value, false
+		return value
 	}
 	parsed := *f
 	parsed[formField] = uint64(value[0])
@@ -112,13 +112,13 @@ func (f *fields) takeApart(value []byte) (tail []byte, isNode bool) {
 	for _, field := range nodeFields {
 		number, width := varint.Read(tail)
 		if width <= 0 || width > 1 && tail[width-1] == 0 {
-			return value, false
+			return value
 		}
 		parsed[field] = number
 		tail = tail[width:]
 	}
 	*f = parsed
-	return tail, true
+	return tail
 }
 
 func holdsNodes(key []byte) bool { return key[0] == directoryTable || key[0] == 'e' || key[0] == 'n' }
@@ -133,7 +133,7 @@ func appendRow(leaf, lastKey []byte, last *fields, r *row) []byte {
 		next[formField] = plainForm
 	}
 	if !isNode && holdsNodes(r.key) {
-		tail, isNode = next.takeApart(tail)
+		tail = next.takeApart(tail)
 	}
 	shared := sharedBytes(lastKey, r.key)
 	suffix := r.key[shared:]
