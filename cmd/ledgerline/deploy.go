@@ -21,6 +21,7 @@ import (
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/tools/deploy"
+	"ledgerline/internal/tools/planner"
 )
 
 type deployOptions struct {
@@ -70,7 +71,7 @@ func (o *deployOptions) run(command *cobra.Command, path string) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	plan, err := cluster.ReadPlanFor(path, running)
+	plan, err := planner.ReadPlanFor(path, running)
 	if err != nil {
 		return err
 	}
@@ -95,7 +96,7 @@ func (o *deployOptions) run(command *cobra.Command, path string) error {
 	if err != nil {
 		return err
 	}
-	plan, err = cluster.ReadPlanFor(path, running) // another copy of the folder may have added machines
+	plan, err = planner.ReadPlanFor(path, running) // another copy of the folder may have added machines
 	if err != nil {
 		return err
 	}
@@ -110,21 +111,21 @@ func (o *deployOptions) run(command *cobra.Command, path string) error {
 	return err
 }
 
-func describeLayout(command *cobra.Command, running, layout *cluster.Layout, moves []cluster.Move) {
+func describeLayout(command *cobra.Command, running, layout *cluster.Layout, moves []planner.Move) {
 	printLayout(command.OutOrStdout(), layout, moves)
-	for _, warning := range layout.Warnings() {
+	for _, warning := range planner.Warnings(layout) {
 		fmt.Fprintln(command.ErrOrStderr(), "warning:", warning)
 	}
 	for i, cell := range layout.Cells {
 		isNew := running == nil || i >= len(running.Cells)
-		if isNew && cell.Advice() != "" {
-			fmt.Fprintln(command.ErrOrStderr(), "advice:", cell.Advice())
+		if isNew && planner.Advice(&cell) != "" {
+			fmt.Fprintln(command.ErrOrStderr(), "advice:", planner.Advice(&cell))
 		}
 	}
 }
 
 // place writes the folders of a new cluster, or those of a running one's next step.
-func (o *deployOptions) place(command *cobra.Command, plan *cluster.Plan, running *cluster.Layout) (err error) {
+func (o *deployOptions) place(command *cobra.Command, plan *planner.Plan, running *cluster.Layout) (err error) {
 	if running != nil && !o.dryRun {
 		return o.step(command, plan)
 	}
@@ -145,7 +146,7 @@ func (o *deployOptions) place(command *cobra.Command, plan *cluster.Plan, runnin
 	return deploy.Folder(o.dir).Write(layout)
 }
 
-func (o *deployOptions) step(command *cobra.Command, plan *cluster.Plan) error {
+func (o *deployOptions) step(command *cobra.Command, plan *planner.Plan) error {
 	folder := deploy.Folder(o.dir)
 	unlock, err := folder.Lock()
 	if err != nil {
@@ -216,7 +217,7 @@ func sameNodes(a, b cluster.Cell) bool { return slices.Equal(a.Nodes, b.Nodes) }
 
 // writeWithoutMoves writes what a node that is not ready may be waiting for: a corrected host,
 // or the folders that the last run did not get to. With nothing of the kind, the obstacle stands.
-func (o *deployOptions) writeWithoutMoves(command *cobra.Command, plan *cluster.Plan, written, running *cluster.Layout, obstacle error) error {
+func (o *deployOptions) writeWithoutMoves(command *cobra.Command, plan *planner.Plan, written, running *cluster.Layout, obstacle error) error {
 	folder := deploy.Folder(o.dir)
 	layout, err := plan.Standstill(running)
 	if err == nil {
@@ -240,7 +241,7 @@ func (o *deployOptions) writeWithoutMoves(command *cobra.Command, plan *cluster.
 func (o *deployOptions) checkMajorities(ctx context.Context, running, layout *cluster.Layout) error {
 	for i := range running.Cells {
 		cell := &layout.Cells[i]
-		if !cell.KeepsAMajority(&running.Cells[i]) && !o.isBeingRecovered(ctx, &running.Cells[i]) {
+		if !planner.KeepsAMajority(cell, &running.Cells[i]) && !o.isBeingRecovered(ctx, &running.Cells[i]) {
 			return fmt.Errorf("nothing was written, because too many monitors of %s would get a new host at once: change one machine at a time while "+
 				"the cell is healthy, or stop its wardens and run `ledgerline recover` first, on the same day", cell.Name)
 		}
@@ -339,7 +340,7 @@ func awaitLeaders(ask func() (*client.Status, error)) (*client.Status, error) {
 	}
 }
 
-func printLayout(to io.Writer, layout *cluster.Layout, moves []cluster.Move) {
+func printLayout(to io.Writer, layout *cluster.Layout, moves []planner.Move) {
 	table := tabwriter.NewWriter(to, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "MACHINE\tSITE\tCELL\tNODES")
 	for _, m := range layout.Machines {

@@ -11,6 +11,7 @@ import (
 
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/tools/deploy"
+	"ledgerline/internal/tools/planner"
 )
 
 var errOvertaken = errors.New("nothing was written, because the cluster has a layout that this folder lacks: `deploy --apply` catches up with it")
@@ -56,16 +57,16 @@ func stateOf(ctx context.Context, folder deploy.Folder, written *cluster.Layout,
 // isSpent reports whether a machine has no nodes and is silent, although it is not new. Such is one that --watch has replaced.
 func (s *clusterState) isSpent(machine string) bool {
 	m, known := s.layout.Machine(machine)
-	return known && !m.Awaited && s.survey != nil && !s.survey.Answers(machine) && m.Host != "" && s.layout.IsEmpty(machine)
+	return known && !m.Awaited && s.survey != nil && !s.survey.Answers(machine) && m.Host != "" && planner.IsEmpty(s.layout, machine)
 }
 
 func (s *clusterState) isOff(machine string) bool {
 	return s.isSpent(machine) || slices.ContainsFunc(s.layout.Cells, func(c cluster.Cell) bool { return s.health[c.Name] != nil && s.health[c.Name].IsOff(&c, machine) })
 }
 
-func (s *clusterState) checkAffordable(moves []cluster.Move) error {
+func (s *clusterState) checkAffordable(moves []planner.Move) error {
 	for _, c := range s.layout.Cells {
-		if !slices.ContainsFunc(moves, func(m cluster.Move) bool { return m.Cell == c.Name }) {
+		if !slices.ContainsFunc(moves, func(m planner.Move) bool { return m.Cell == c.Name }) {
 			continue
 		}
 		if s.health[c.Name] == nil {

@@ -22,6 +22,7 @@ import (
 	"ledgerline/internal/daemon/warden"
 	"ledgerline/internal/tools/backup"
 	"ledgerline/internal/tools/deploy"
+	"ledgerline/internal/tools/planner"
 )
 
 type importOptions struct {
@@ -136,7 +137,7 @@ func (o *importOptions) place() (*cluster.Layout, error) {
 	if o.clusterFile == "" {
 		return nil, nil
 	}
-	plan, err := cluster.ReadPlan(o.clusterFile)
+	plan, err := planner.ReadPlan(o.clusterFile)
 	if err != nil {
 		return nil, err
 	}

@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/internal/daemon/pki"
+	"ledgerline/internal/tools/planner"
 )
 
 // filesBeneath returns the contents of every file but the logs, by path.
@@ -46,7 +46,7 @@ func upOnce(t *testing.T, dir string) error {
 	o := &upOptions{programs: t.TempDir(), console: "127.0.0.1:0"}
 	o.addFlags(command)
 	o.dir = dir
-	o.shape = cluster.Shape{Cells: 1, Gateways: 1, Variants: []string{"a", "b", "c"}}
+	o.shape = planner.Shape{Cells: 1, Gateways: 1, Variants: []string{"a", "b", "c"}}
 	return o.run(command)
 }
 

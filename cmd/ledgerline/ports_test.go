@@ -10,13 +10,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/tools/planner"
 )
 
 func TestUpWaitsForAGatewaysPortAndThenRefuses(t *testing.T) {
-	layout, err := cluster.Local(cluster.Shape{Cells: 1, Gateways: 1, Variants: []string{"a", "b", "c"}})
+	layout, err := planner.Local(planner.Shape{Cells: 1, Gateways: 1, Variants: []string{"a", "b", "c"}})
 	if err == nil {
-		err = layout.ChoosePorts()
+		err = planner.ChoosePorts(layout)
 	}
 	if err != nil {
 		t.Fatal(err)
@@ -34,7 +34,7 @@ func TestUpWaitsForAGatewaysPortAndThenRefuses(t *testing.T) {
 	portPatience = 0
 	err = awaitPorts(command, layout)
 	portPatience = usual
-	if !errors.Is(err, cluster.ErrPortTaken) {
+	if !errors.Is(err, planner.ErrPortTaken) {
 		t.Errorf("with the port taken for good: %v", err)
 	}
 	time.AfterFunc(300*time.Millisecond, func() { squatter.Close() })

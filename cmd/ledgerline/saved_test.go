@@ -11,10 +11,10 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"ledgerline/client"
-	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/lab/workload"
+	"ledgerline/internal/tools/planner"
 )
 
 func TestFilesReadAlikeAsWindowsSavesThem(t *testing.T) {
@@ -45,7 +45,7 @@ func TestFilesReadAlikeAsWindowsSavesThem(t *testing.T) {
 			if password := must(console.lock()).Password; password != "sésame" {
 				t.Errorf("the console's password is %q", password)
 			}
-			plan := must(cluster.ReadPlan(save(filepath.Join(dir, "plan"), "rotate_every = \"2d\"\n[[machines]]\nhost = \"a\"\ncores = 4\n")))
+			plan := must(planner.ReadPlan(save(filepath.Join(dir, "plan"), "rotate_every = \"2d\"\n[[machines]]\nhost = \"a\"\ncores = 4\n")))
 			if plan.Hosts[0].Address != "a" || plan.RotateEvery.String() != "2d" {
 				t.Errorf("the cluster file gave %+v", plan)
 			}

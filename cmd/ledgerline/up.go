@@ -22,6 +22,7 @@ import (
 	"ledgerline/internal/input"
 	"ledgerline/internal/tools/console"
 	"ledgerline/internal/tools/deploy"
+	"ledgerline/internal/tools/planner"
 )
 
 type upOptions struct {
@@ -29,7 +30,7 @@ type upOptions struct {
 	daemon         string
 	console        string
 	equalShares    bool
-	shape          cluster.Shape
+	shape          planner.Shape
 	executorMemory input.Bytes
 	ratedLoad      int
 	rotateEvery    time.Duration
@@ -71,7 +72,7 @@ a higher --cells adds cells to it. Its gateways keep their ports, and it waits 3
 
 // addFlags adds those that import has too.
 func (o *upOptions) addFlags(command *cobra.Command) {
-	usual := cluster.DefaultPlan()
+	usual := planner.DefaultPlan()
 	o.flags = command.Flags()
 	o.flags.StringVar(&o.dir, "dir", "", "the folder for keys, data and logs")
 	o.flags.IntVar(&o.shape.Gateways, "gateways", usual.Gateways, "the gateways of each cell")
@@ -182,14 +183,14 @@ func (o *upOptions) layOut(command *cobra.Command, path string) (*cluster.Layout
 	layout, err := cluster.Read(path)
 	fresh := errors.Is(err, fs.ErrNotExist)
 	if fresh {
-		layout, err = cluster.Local(o.shape)
+		layout, err = planner.Local(o.shape)
 	} else if err == nil {
 		err = o.checkShape(layout)
 	}
 	old := 0
 	if err == nil && !fresh {
 		old = len(layout.Cells)
-		layout.Grow(o.shape.Cells)
+		planner.Grow(layout, o.shape.Cells)
 		layout.Secret = cmp.Or(layout.Secret, rand.Text())
 	}
 	if err != nil {
@@ -204,7 +205,7 @@ func (o *upOptions) layOut(command *cobra.Command, path string) (*cluster.Layout
 			cell.RotateEvery = o.rotateEvery
 		}
 		if fresh || o.flags.Changed("rated-load") {
-			cell.RatedLoad = cmp.Or(o.ratedLoad, cluster.DefaultRatedLoad(runtime.GOMAXPROCS(0), len(layout.Cells)))
+			cell.RatedLoad = cmp.Or(o.ratedLoad, planner.DefaultRatedLoad(runtime.GOMAXPROCS(0), len(layout.Cells)))
 		}
 	}
 	err = awaitPorts(command, layout)
@@ -224,11 +225,11 @@ var portPatience = 30 * time.Second
 
 // awaitPorts chooses the layout's ports, and waits for any of its gateways' that is taken.
 func awaitPorts(command *cobra.Command, layout *cluster.Layout) error {
-	err := layout.ChoosePorts()
-	if errors.Is(err, cluster.ErrPortTaken) {
-		fmt.Fprintln(command.ErrOrStderr(), "waiting, since", cluster.ErrPortTaken)
+	err := planner.ChoosePorts(layout)
+	if errors.Is(err, planner.ErrPortTaken) {
+		fmt.Fprintln(command.ErrOrStderr(), "waiting, since", planner.ErrPortTaken)
 	}
-	for began := time.Now(); errors.Is(err, cluster.ErrPortTaken); err = layout.ChoosePorts() {
+	for began := time.Now(); errors.Is(err, planner.ErrPortTaken); err = planner.ChoosePorts(layout) {
 		if time.Since(began) > portPatience || command.Context().Err() != nil {
 			return fmt.Errorf("%w; clients know that address, so end what holds it, such as a copy of this cluster, "+
 				"or else change it in %s and in every client's configuration", err, deploy.LocalLayoutName)

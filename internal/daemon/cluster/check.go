@@ -13,20 +13,25 @@ import (
 	"ledgerline/meta"
 )
 
+// A cell has from MinMonitors to MaxMonitors monitors.
 const (
-	minMonitors       = 3
-	maxMonitors       = 5
-	minExecutorMemory = input.Bytes(64 << 20)
+	MinMonitors = 3
+	MaxMonitors = 5
 )
+
+const minExecutorMemory = input.Bytes(64 << 20)
 
 // Names end up in paths and certificates.
 var plainName = regexp.MustCompile(`^[a-z][a-z0-9-]{0,62}$`)
+
+// IsPlainName reports whether a machine, cell, node or variant may have a name.
+func IsPlainName(name string) bool { return plainName.MatchString(name) }
 
 // names is a set of distinct plain names.
 type names map[string]bool
 
 func (n names) add(name string) error {
-	if !plainName.MatchString(name) {
+	if !IsPlainName(name) {
 		return fmt.Errorf("%q is not a name of lower-case letters, digits and hyphens", name)
 	}
 	if n[name] {
@@ -72,8 +77,8 @@ func (c *Cell) check(machines, ids names) error {
 		}
 	}
 	switch described := c.Describe(); {
-	case len(described.Monitors) < minMonitors || len(described.Monitors) > maxMonitors:
-		return fmt.Errorf("a cell has from %d to %d monitors", minMonitors, maxMonitors)
+	case len(described.Monitors) < MinMonitors || len(described.Monitors) > MaxMonitors:
+		return fmt.Errorf("a cell has from %d to %d monitors", MinMonitors, MaxMonitors)
 	case len(described.Gateways) == 0:
 		return errors.New("a cell needs a gateway")
 	case len(variants) < wire.SeatCount:
@@ -95,7 +100,7 @@ func (n *Node) check(machines names) error {
 		return fmt.Errorf("unknown kind %q", n.Kind)
 	case !machines[n.Machine]:
 		return fmt.Errorf("unknown machine %q", n.Machine)
-	case (n.Kind == node.Executor) != plainName.MatchString(n.Variant):
+	case (n.Kind == node.Executor) != IsPlainName(n.Variant):
 		return errors.New("executors, and only they, name a variant")
 	case (n.Kind == node.Gateway) != (n.Clients != ""):
 		return errors.New("gateways, and only they, have an address for clients")

@@ -1,26 +1,28 @@
-package cluster
+package cluster_test
 
 import (
-	"net"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"reflect"
-	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"ledgerline/internal/daemon/pki"
+
+	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/tools/planner"
 )
 
-func twoCells(t *testing.T) *Layout {
-	l, err := Local(Shape{Cells: 2, Gateways: 3, Standbys: 6, Variants: []string{"lsm", "btree", "isam"}})
+func twoCells(t *testing.T) *cluster.Layout {
+	l, err := planner.Local(planner.Shape{Cells: 2, Gateways: 3, Standbys: 6, Variants: []string{"lsm", "btree", "isam"}})
 	if err != nil {
 		t.Fatal(err)
 	}
 	for i := range l.Cells {
 		l.Cells[i].RatedLoad, l.Cells[i].ExecutorMemory, l.Cells[i].RotateEvery = 8000, 2<<30, time.Hour
 	}
-	if err := l.ChoosePorts(); err != nil {
+	if err := planner.ChoosePorts(l); err != nil {
 		t.Fatal(err)
 	}
 	return l
@@ -31,7 +33,7 @@ func TestALayoutSurvivesItsFile(t *testing.T) {
 	if err := written.Write(path); err != nil {
 		t.Fatal(err)
 	}
-	if read, err := Read(path); err != nil || !reflect.DeepEqual(read, written) {
+	if read, err := cluster.Read(path); err != nil || !reflect.DeepEqual(read, written) {
 		t.Fatalf("read %+v, %v", read, err)
 	}
 	text, _ := os.ReadFile(path)
@@ -48,35 +50,8 @@ func TestALayoutSurvivesItsFile(t *testing.T) {
 		{"2048 MiB", "2 MiB", "at least 64 MiB"},
 	} {
 		os.WriteFile(path, []byte(strings.ReplaceAll(string(text), c.old, c.new)), 0o600)
-		if _, err := Read(path); err == nil || !strings.Contains(err.Error(), c.want) {
+		if _, err := cluster.Read(path); err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("with %s: expected %q, but got %v", c.new, c.want, err)
-		}
-	}
-}
-
-func TestOnlyTakenPortsMove(t *testing.T) {
-	l := twoCells(t)
-	gateway := &l.Cells[1].Nodes[minMonitors]
-	before := *gateway
-	squatter, err := net.Listen("tcp", gateway.Links)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer squatter.Close()
-	if err := l.ChoosePorts(); err != nil || gateway.Links == before.Links || gateway.Clients != before.Clients {
-		t.Errorf("%+v became %+v, %v", before, gateway, err)
-	}
-}
-
-// Drawn blindly, so many ports would coincide some eight times.
-func TestClustersThatHaveYetToStartShareNoPort(t *testing.T) {
-	chosen := map[string]bool{}
-	for range 10 {
-		for _, address := range twoCells(t).listeners() {
-			if chosen[*address] {
-				t.Errorf("%s was chosen twice", *address)
-			}
-			chosen[*address] = true
 		}
 	}
 }
@@ -84,7 +59,7 @@ func TestClustersThatHaveYetToStartShareNoPort(t *testing.T) {
 func TestOnlyTheTwoEndsOfALinkKnowItsPass(t *testing.T) {
 	holders := map[string]int{}
 	for range 2 {
-		l, err := Local(Shape{Cells: 2, Gateways: 1, Variants: []string{"a", "b", "c"}})
+		l, err := planner.Local(planner.Shape{Cells: 2, Gateways: 1, Variants: []string{"a", "b", "c"}})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -105,58 +80,31 @@ func TestOnlyTheTwoEndsOfALinkKnowItsPass(t *testing.T) {
 	}
 }
 
-// Some kernels are set to draw those from 16384. One took the port of a node that was restarting, for good.
-func TestNoNodeGetsAPortThatAnOutgoingConnectionMayTake(t *testing.T) {
-	usual := outgoingPortsFile
-	defer func() { outgoingPortsFile = usual }()
-	outgoingPortsFile = filepath.Join(t.TempDir(), "range")
-	setRange := func(text string) {
-		err := os.WriteFile(outgoingPortsFile, []byte(text), 0o600)
-		if err != nil {
-			t.Fatal(err)
-		}
+func TestOnlyTheAuthoritySignsALayout(t *testing.T) {
+	plan := planner.DefaultPlan()
+	for _, name := range []string{"host0", "host1", "host2"} {
+		plan.Hosts = append(plan.Hosts, planner.Host{Address: name, Name: name, Cores: 8})
 	}
-	setRange("16384\t32767\n")
-	for _, address := range twoCells(t).listeners() {
-		if netip.MustParseAddrPort(*address).Port() >= 16384 {
-			t.Fatalf("%s was chosen", *address)
-		}
-	}
-	setRange("1024\t65535\n")
-	twoCells(t) // with no safe port, any is better than none
-}
-
-func TestAGatewayKeepsItsPortThoughItIsTaken(t *testing.T) {
-	l := twoCells(t)
-	before := l.Directory()
-	squatter, err := net.Listen("tcp", l.Cells[1].Gateways()[2])
+	layout, _, err := plan.Place(nil)
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer squatter.Close()
-	err = l.ChoosePorts()
-	if err == nil || !reflect.DeepEqual(l.Directory(), before) {
-		t.Errorf("%q became %q, %v", before, l.Directory(), err)
-	}
-}
-
-// A stopped cluster neither listens nor claims, so only the notes keep its ports for it.
-func TestTheGatewaysPortsOfAStoppedClusterAreChosenLast(t *testing.T) {
-	usualNotes, usualFile := portNotes, outgoingPortsFile
-	defer func() { portNotes, outgoingPortsFile = usualNotes, usualFile }()
-	stopped := twoCells(t).gateways()
-	noted := notedPorts()
-	for _, address := range stopped {
-		if ownsPortNotes() && noted[portOf(address)].IsZero() {
-			t.Errorf("%s was not noted", address)
+	authority, _ := pki.NewAuthority()
+	successor, _ := authority.RotateAuthority()
+	stranger, _ := pki.NewAuthority()
+	deputy, _ := successor.IssueDeputy("host0", layout.Identities(layout.Machines[0]))
+	for signer, accepted := range map[*pki.Authority]bool{authority: true, successor: true, stranger: false, deputy.AsAuthority(): false} {
+		layout.Sign(signer)
+		text := string(layout.Text())
+		read, err := cluster.Parse(strings.ReplaceAll(text, "\n", "\r\n"))
+		if err != nil || read.IsSigned(authority.Trust()) != accepted {
+			t.Errorf("a layout of %s should be accepted: %v (%v)", signer.Machine(), accepted, err)
 		}
-	}
-	portNotes, outgoingPortsFile = t.TempDir(), os.DevNull
-	notePorts(stopped)
-	order := shuffledPorts()
-	for _, address := range stopped {
-		if !slices.Contains(order[len(order)-len(stopped):], portOf(address)) {
-			t.Errorf("%s may be chosen while other ports are free", address)
+		for old, edited := range map[string]string{"host1:7000": "host9:7000", `"Hosts":["host0"`: `"Hosts":["host9"`} {
+			read, err = cluster.Parse(strings.Replace(text, old, edited, 1))
+			if err != nil || read.IsSigned(authority.Trust()) {
+				t.Errorf("the signature holds with %s (%v)", edited, err)
+			}
 		}
 	}
 }

@@ -270,3 +270,15 @@ func (l *Layout) Identities(m Machine) (identities []pki.Node) {
 	}
 	return identities
 }
+
+// NodesOn returns a machine's nodes, in the order of their cells.
+func (l *Layout) NodesOn(machine string) (nodes []*Node) {
+	for _, c := range l.Cells {
+		for i := range c.Nodes {
+			if c.Nodes[i].Machine == machine {
+				nodes = append(nodes, &c.Nodes[i])
+			}
+		}
+	}
+	return nodes
+}

@@ -57,21 +57,10 @@ func (l *Layout) Clone() *Layout {
 	return &clone
 }
 
-// descendFrom has each cell whose nodes have changed name its parent.
-func (l *Layout) descendFrom(running *Layout) {
-	for i := range running.Cells {
-		c, part := &l.Cells[i], running.Of(&running.Cells[i])
-		if !slices.Equal(c.Nodes, running.Cells[i].Nodes) {
-			part = part.Child(l.Serial+1, l.Of(c).Nodes)
-		}
-		c.Set(part)
-	}
-}
-
 // Sign signs each cell's part, and then the whole.
 func (l *Layout) Sign(authority *pki.Authority) {
 	for i, m := range l.Machines {
-		l.Machines[i].Host = l.hostOf(m)
+		l.Machines[i].Host = l.HostOf(m)
 	}
 	for i := range l.Cells {
 		part := l.Of(&l.Cells[i])
@@ -140,28 +129,29 @@ func (l *Layout) readAppendix(text string) error {
 	return nil
 }
 
-// hostOf returns "" for a machine with no nodes in a layout that is not signed.
-func (l *Layout) hostOf(m Machine) string {
-	nodes := l.nodesOn(m.Name)
+// HostOf returns "" for a machine with no nodes in a layout that is not signed.
+func (l *Layout) HostOf(m Machine) string {
+	nodes := l.NodesOn(m.Name)
 	if len(nodes) == 0 {
 		return m.Host
 	}
-	return nodes[0].host()
+	return nodes[0].Host()
 }
 
-func (n *Node) host() string {
+// Host returns where the node is reached.
+func (n *Node) Host() string {
 	host, _, _ := net.SplitHostPort(n.Links)
 	return host
 }
 
-// wardenPortOffset puts a warden's port just above those that executors may reach.
-const wardenPortOffset = maxNodesPerMachine * portsPerNode
+// WardenPortOffset puts a warden's port just above those that executors may reach.
+const WardenPortOffset = maxNodesPerMachine * PortsPerNode
 
 // WardenAddress returns where a machine's warden listens for `deploy`, or "" if it does not.
 func (l *Layout) WardenAddress(m Machine) string {
-	host := l.hostOf(m)
+	host := l.HostOf(m)
 	if host == "" || l.FirstPort == 0 {
 		return ""
 	}
-	return net.JoinHostPort(host, strconv.Itoa(l.FirstPort+wardenPortOffset))
+	return net.JoinHostPort(host, strconv.Itoa(l.FirstPort+WardenPortOffset))
 }

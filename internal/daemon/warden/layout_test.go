@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/tools/planner"
 )
 
 func TestAWardenRefusesAFolderThatLacksWhatACellHasCommitted(t *testing.T) {
@@ -14,10 +15,10 @@ func TestAWardenRefusesAFolderThatLacksWhatACellHasCommitted(t *testing.T) {
 	}
 	defer w.Close()
 	place := func(running *cluster.Layout, machines ...int) *cluster.Layout {
-		plan := cluster.DefaultPlan()
+		plan := planner.DefaultPlan()
 		plan.Cells = 2
 		for _, i := range machines {
-			plan.Hosts = append(plan.Hosts, cluster.Host{Name: fmt.Sprint("n", i), Address: fmt.Sprint("127.0.0.", i), Cores: 8})
+			plan.Hosts = append(plan.Hosts, planner.Host{Name: fmt.Sprint("n", i), Address: fmt.Sprint("127.0.0.", i), Cores: 8})
 		}
 		l, _, err := plan.Place(running)
 		if err != nil {

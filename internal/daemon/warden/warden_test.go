@@ -19,6 +19,7 @@ import (
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/confine"
+	"ledgerline/internal/tools/planner"
 )
 
 // machine is a warden with real processes, as the monitor m1 sees them.
@@ -43,11 +44,11 @@ func newMachineOf(t *testing.T, standbys int) *machine {
 	for _, variant := range variants {
 		m.check(os.Symlink(self, filepath.Join(m.programs.ExecutorDir, "ledgerline-executor-"+variant)))
 	}
-	m.layout, err = cluster.Local(cluster.Shape{Cells: 1, Gateways: 1, Standbys: standbys, Variants: variants})
+	m.layout, err = planner.Local(planner.Shape{Cells: 1, Gateways: 1, Standbys: standbys, Variants: variants})
 	m.check(err)
 	// The race detector takes seconds over the heap that a share of a large machine reserves.
 	m.layout.Cells[0].ExecutorMemory = 256 << 20
-	m.check(m.layout.ChoosePorts())
+	m.check(planner.ChoosePorts(m.layout))
 	m.start()
 	return m
 }

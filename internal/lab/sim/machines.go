@@ -9,6 +9,7 @@ import (
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/fault"
 	"ledgerline/internal/lab/simdisk"
+	"ledgerline/internal/tools/planner"
 )
 
 // deployedMachines is how many machines RunMachines has. Each holds a monitor,
@@ -37,12 +38,12 @@ var liarStrikes = []strike{
 
 // deploy returns the machine on which "ledgerline deploy" places each executor, by its index.
 func (w *world) deploy(variants int) func(executor int) *machine {
-	plan := cluster.DefaultPlan()
+	plan := planner.DefaultPlan()
 	plan.Variants = plan.Variants[:variants]
 	byName := map[string]*machine{}
 	for i, m := range w.machines {
 		name := fmt.Sprint("machine-", i)
-		plan.Hosts = append(plan.Hosts, cluster.Host{Address: name, Name: name, Cores: 1})
+		plan.Hosts = append(plan.Hosts, planner.Host{Address: name, Name: name, Cores: 1})
 		byName[name] = m
 	}
 	layout, _, err := plan.Place(nil)

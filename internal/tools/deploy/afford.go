@@ -7,6 +7,7 @@ import (
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/tools/planner"
 )
 
 // Condition is how a node is doing in the place that the layout gives it.
@@ -34,13 +35,13 @@ func (h Health) IsOff(c *cluster.Cell, machine string) bool {
 //
 // So one that works is given up only while all the others of its kind are ready. One that does not costs nothing now,
 // but could have come back. It moves if a majority of the monitors stays, and enough copies to rebuild from although one variant lies.
-func (h Health) CheckAffordable(c *cluster.Cell, moves []cluster.Move) error {
+func (h Health) CheckAffordable(c *cluster.Cell, moves []planner.Move) error {
 	for _, kind := range []node.Kind{node.Monitor, node.Gateway, node.Executor} {
 		var leaving, staying, away []cluster.Node
 		for _, n := range c.Nodes {
 			switch {
 			case n.Kind != kind:
-			case slices.ContainsFunc(moves, func(m cluster.Move) bool { return m.Cell == c.Name && m.Node == n.ID }):
+			case slices.ContainsFunc(moves, func(m planner.Move) bool { return m.Cell == c.Name && m.Node == n.ID }):
 				leaving = append(leaving, n)
 			case h[n.ID] == Ready:
 				staying = append(staying, n)
@@ -81,9 +82,9 @@ func variantsOf(nodes []cluster.Node) int {
 
 // affordable returns those of a cell's moves that it can make now, and why one of the rest must wait.
 // Nodes that do not work go first, all of a kind together. Then one of each kind goes, or all that share a new host.
-func (h Health) affordable(c *cluster.Cell, moves []cluster.Move) (now []cluster.Move, obstacle error) {
+func (h Health) affordable(c *cluster.Cell, moves []planner.Move) (now []planner.Move, obstacle error) {
 	for _, kind := range []node.Kind{node.Monitor, node.Gateway, node.Executor} {
-		var idle, working []cluster.Move
+		var idle, working []planner.Move
 		for _, m := range moves {
 			switch {
 			case m.Kind != kind:
@@ -116,7 +117,7 @@ func (h Health) affordable(c *cluster.Cell, moves []cluster.Move) (now []cluster
 
 // CheckNotLastCopy holds one of some moves back if it gives up a variant's last store while only two variants are ready,
 // and another executor of that variant can be filled first. If one of the two will not serve its data, only that store's return helps.
-func (h Health) CheckNotLastCopy(c *cluster.Cell, moves []cluster.Move, m cluster.Move) error {
+func (h Health) CheckNotLastCopy(c *cluster.Cell, moves []planner.Move, m planner.Move) error {
 	own := c.Node(m.Node)
 	ready := slices.DeleteFunc(slices.Clone(c.Nodes), func(n cluster.Node) bool { return n.Kind != node.Executor || h[n.ID] != Ready })
 	if m.Kind != node.Executor || own == nil || m.From == m.To || variantsOf(ready) >= wire.SeatCount {
@@ -124,7 +125,7 @@ func (h Health) CheckNotLastCopy(c *cluster.Cell, moves []cluster.Move, m cluste
 	}
 	var err error
 	for _, n := range c.Nodes {
-		i := slices.IndexFunc(moves, func(other cluster.Move) bool { return other.Cell == c.Name && other.Node == n.ID })
+		i := slices.IndexFunc(moves, func(other planner.Move) bool { return other.Cell == c.Name && other.Node == n.ID })
 		switch {
 		case n.Variant != own.Variant || n.ID == own.ID:
 		case h[n.ID] == Ready, i > slices.Index(moves, m):

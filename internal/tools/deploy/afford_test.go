@@ -7,6 +7,7 @@ import (
 
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/tools/planner"
 )
 
 func TestWhatACellCanAfford(t *testing.T) {
@@ -37,9 +38,9 @@ func TestWhatACellCanAfford(t *testing.T) {
 				}
 			}
 		}
-		var moves []cluster.Move
+		var moves []planner.Move
 		for id := range strings.FieldsSeq(test.moving) {
-			moves = append(moves, cluster.Move{Node: id})
+			moves = append(moves, planner.Move{Node: id})
 		}
 		err := health.CheckAffordable(cell, moves)
 		if (err == nil) != test.accepted {
@@ -54,9 +55,9 @@ func TestOneCopyOfAThirdVariantStaysWhileOnlyTwoAreReady(t *testing.T) {
 	for id := range strings.FieldsSeq("a1 b1 c1 c2") {
 		cell.Nodes = append(cell.Nodes, cluster.Node{ID: id, Kind: node.Executor, Variant: id[:1]})
 	}
-	var moves []cluster.Move
+	var moves []planner.Move
 	for _, id := range []string{"c1", "c2"} {
-		moves = append(moves, cluster.Move{Node: id, Kind: node.Executor, From: "lost", To: "spare"})
+		moves = append(moves, planner.Move{Node: id, Kind: node.Executor, From: "lost", To: "spare"})
 	}
 	now, _ := Health{"a1": Ready, "b1": Ready}.affordable(cell, moves)
 	if !slices.Equal(now, moves[:1]) {

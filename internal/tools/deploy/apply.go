@@ -17,6 +17,7 @@ import (
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/osdisk"
+	"ledgerline/internal/tools/planner"
 )
 
 const (
@@ -31,19 +32,19 @@ const (
 type change struct {
 	// Plan is that file, as it was understood.
 	Plan  string
-	Moves []cluster.Move
+	Moves []planner.Move
 	// Goal is where every node will then be. The moves were chosen to suit the places of those that stay.
 	Goal []string
 }
 
 // due returns the moves that a layout still lacks.
-func (c *change) due(l *cluster.Layout) []cluster.Move {
-	return slices.DeleteFunc(slices.Clone(c.Moves), func(m cluster.Move) bool { return m.IsMade(l) })
+func (c *change) due(l *cluster.Layout) []planner.Move {
+	return slices.DeleteFunc(slices.Clone(c.Moves), func(m planner.Move) bool { return m.IsMade(l) })
 }
 
 // outcome returns where every node of a layout would be after the rest of the change.
 func (c *change) outcome(l *cluster.Layout) (places []string) {
-	for _, cell := range l.After(c.due(l)).Cells {
+	for _, cell := range planner.After(l, c.due(l)).Cells {
 		for _, n := range cell.Nodes {
 			places = append(places, fmt.Sprintf("%s of %s on %s", n.ID, cell.Name, n.Machine))
 		}
@@ -55,14 +56,14 @@ func (c *change) outcome(l *cluster.Layout) (places []string) {
 // applying is one run of Apply.
 type applying struct {
 	run
-	plan   *cluster.Plan
+	plan   *planner.Plan
 	began  time.Time
 	change change
 	plans  int
 }
 
 // Apply brings a running cluster to a plan, and returns once every node that it has moved is ready.
-func (f Folder) Apply(ctx context.Context, plan *cluster.Plan, out io.Writer) (*cluster.Layout, error) {
+func (f Folder) Apply(ctx context.Context, plan *planner.Plan, out io.Writer) (*cluster.Layout, error) {
 	a := &applying{run: run{folder: f, out: out}, plan: plan, began: time.Now()}
 	kept, _ := os.ReadFile(f.path(changeName))
 	if json.Unmarshal(kept, &a.change) != nil {
@@ -90,7 +91,7 @@ func (f Folder) Apply(ctx context.Context, plan *cluster.Plan, out io.Writer) (*
 }
 
 // Foresee returns the moves that Apply would make if every machine were up, and the layout after them.
-func Foresee(plan *cluster.Plan, running *cluster.Layout) (*cluster.Layout, []cluster.Move, error) {
+func Foresee(plan *planner.Plan, running *cluster.Layout) (*cluster.Layout, []planner.Move, error) {
 	prepared, err := plan.Prepare(running)
 	if err != nil {
 		return nil, nil, err
@@ -99,7 +100,7 @@ func Foresee(plan *cluster.Plan, running *cluster.Layout) (*cluster.Layout, []cl
 	if err != nil {
 		return nil, nil, err
 	}
-	return plan.Conclude(prepared.After(moves)), moves, nil
+	return plan.Conclude(planner.After(prepared, moves)), moves, nil
 }
 
 func (a *applying) act(ctx context.Context) error {
@@ -139,8 +140,8 @@ func (a *applying) isOff(machine string) bool {
 func (a *applying) checkNewHosts() error {
 	for _, m := range a.layout.Machines {
 		var holder otherMachine
-		if m.Awaited && !a.plan.GivesUp(a.layout, m) && errors.As(a.survey.failures[m.Name], &holder) && !a.layout.IsEmpty(string(holder)) {
-			return cluster.HostIsTaken(m.Name, string(holder))
+		if m.Awaited && !a.plan.GivesUp(a.layout, m) && errors.As(a.survey.failures[m.Name], &holder) && !planner.IsEmpty(a.layout, string(holder)) {
+			return planner.HostIsTaken(m.Name, string(holder))
 		}
 	}
 	return nil
@@ -168,8 +169,8 @@ func (a *applying) checkWardens() error {
 
 // planChange keeps the change that is under way for as long as that can be carried out, and still leads to its goal.
 // It does not once `--watch` or a rival has moved another node, perhaps to a machine that the change fills or drains.
-func (a *applying) planChange(plan *cluster.Plan, prepared *cluster.Layout) error {
-	stuck := func(m cluster.Move) bool {
+func (a *applying) planChange(plan *planner.Plan, prepared *cluster.Layout) error {
+	stuck := func(m planner.Move) bool {
 		return prepared.Cell(m.Cell) == nil || !m.IsMade(prepared) && (!m.IsDue(prepared) || m.To != m.From && a.isOff(m.To))
 	}
 	wanted := fmt.Sprintf("%+v", *a.plan)
@@ -201,13 +202,13 @@ func (a *applying) planChange(plan *cluster.Plan, prepared *cluster.Layout) erro
 
 // rekeyings gives a new generation, in its place, to each executor that is not among some moves and whose
 // present one the cell has barred. A recovery from a folder from before the executor's removal leaves it so.
-func (a *applying) rekeyings(l *cluster.Layout, moves []cluster.Move) (more []cluster.Move) {
+func (a *applying) rekeyings(l *cluster.Layout, moves []planner.Move) (more []planner.Move) {
 	for _, c := range l.Cells {
 		for _, member := range a.survey.view(c.Name).GetMembers() {
 			n := c.Node(member.GetId())
-			isMoved := slices.ContainsFunc(moves, func(m cluster.Move) bool { return m.Cell == c.Name && m.Node == member.GetId() })
+			isMoved := slices.ContainsFunc(moves, func(m planner.Move) bool { return m.Cell == c.Name && m.Node == member.GetId() })
 			if n != nil && !isMoved && member.Role == wire.Member_DOWN && layout.HasLeft(n.Identity(c.Name).Incarnation, member.Decommissioned) {
-				more = append(more, n.Rekeying(c.Name))
+				more = append(more, planner.Rekeying(n, c.Name))
 			}
 		}
 	}
@@ -225,7 +226,7 @@ func (a *applying) unfinished() (obstacles []obstacle) {
 		}
 		for _, n := range c.Nodes {
 			machine, _ := a.layout.Machine(n.Machine)
-			moved := slices.ContainsFunc(a.change.Moves, func(m cluster.Move) bool { return m.Cell == c.Name && m.Node == n.ID })
+			moved := slices.ContainsFunc(a.change.Moves, func(m planner.Move) bool { return m.Cell == c.Name && m.Node == n.ID })
 			switch {
 			case health[n.ID] == Ready, !moved && !machine.Awaited && health != nil:
 			case !a.survey.Answers(n.Machine) && (moved || c.Added):

@@ -9,9 +9,9 @@ import (
 
 	"ledgerline/internal/core/incarnation"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/orders"
 	"ledgerline/internal/daemon/warden"
+	"ledgerline/internal/tools/planner"
 )
 
 // drainTrial is a run that drains one machine of seven, and has planned that.
@@ -22,9 +22,9 @@ type drainTrial struct {
 }
 
 func newDrainTrial(t *testing.T) *drainTrial {
-	plan := cluster.DefaultPlan()
+	plan := planner.DefaultPlan()
 	for i := range 7 {
-		plan.Hosts = append(plan.Hosts, cluster.Host{Name: fmt.Sprint("n", i), Address: fmt.Sprint("127.0.0.", i+1), Cores: 8})
+		plan.Hosts = append(plan.Hosts, planner.Host{Name: fmt.Sprint("n", i), Address: fmt.Sprint("127.0.0.", i+1), Cores: 8})
 	}
 	layout, _, err := plan.Place(nil)
 	if err != nil {
@@ -43,8 +43,8 @@ func newDrainTrial(t *testing.T) *drainTrial {
 }
 
 // move has the cell commit some moves, and the run see that.
-func (d *drainTrial) move(moves ...cluster.Move) {
-	d.layout = d.layout.After(moves)
+func (d *drainTrial) move(moves ...planner.Move) {
+	d.layout = planner.After(d.layout, moves)
 	err := d.planChange(d.plan, d.layout)
 	if err != nil {
 		d.Fatal(err)
@@ -56,7 +56,7 @@ func TestAChangeIsPlannedOnceIfNobodyInterferes(t *testing.T) {
 	for _, m := range d.change.Moves {
 		d.move(m)
 	}
-	if d.plans != 1 || !d.layout.IsEmpty(d.drained) {
+	if d.plans != 1 || !planner.IsEmpty(d.layout, d.drained) {
 		t.Errorf("after %d plans the nodes are %+v", d.plans, d.layout.Cells[0].Nodes)
 	}
 }
@@ -64,7 +64,7 @@ func TestAChangeIsPlannedOnceIfNobodyInterferes(t *testing.T) {
 func TestAChangeAllowsForAMonitorThatAnotherRunHasMoved(t *testing.T) {
 	for _, toDrained := range []bool{false, true} {
 		d := newDrainTrial(t)
-		rival := d.change.Moves[slices.IndexFunc(d.change.Moves, func(m cluster.Move) bool { return m.Node == "m1" })]
+		rival := d.change.Moves[slices.IndexFunc(d.change.Moves, func(m planner.Move) bool { return m.Node == "m1" })]
 		if toDrained {
 			d.move(rival)
 			machine, _ := d.layout.Machine(d.drained)
@@ -77,7 +77,7 @@ func TestAChangeAllowsForAMonitorThatAnotherRunHasMoved(t *testing.T) {
 				d.move(m)
 			}
 		}
-		if !d.layout.IsEmpty(d.drained) {
+		if !planner.IsEmpty(d.layout, d.drained) {
 			t.Errorf("once %v, the change %v never empties %s", rival, d.change.Moves, d.drained)
 		}
 		machines := slices.Sorted(maps.Values(d.layout.Cells[0].Describe().MonitorMachines))
@@ -103,7 +103,7 @@ func TestEveryMoveOfAChangeToOneMachineCanBeMade(t *testing.T) {
 
 func TestANewMachineIsRefusedIfAnotherAnswersAtItsHost(t *testing.T) {
 	d := newDrainTrial(t)
-	d.plan.Hosts = append(d.plan.Hosts, cluster.Host{Name: "new", Address: "alias.invalid", Cores: 8})
+	d.plan.Hosts = append(d.plan.Hosts, planner.Host{Name: "new", Address: "alias.invalid", Cores: 8})
 	var err error
 	d.layout, err = d.plan.Prepare(d.layout)
 	if err != nil {
@@ -119,7 +119,7 @@ func TestAnExecutorWhoseGenerationIsBarredGetsTheNext(t *testing.T) {
 	d := newDrainTrial(t)
 	view := &wire.View{Term: 1, Members: []*wire.Member{{Id: "e1", Decommissioned: 1}, {Id: "e2", Decommissioned: incarnation.Generation - 1}}}
 	d.survey.answers["n0"].Cells = map[string]warden.CellState{"cell-0": {View: view}}
-	c := d.layout.After(d.rekeyings(d.layout, nil)).Cells[0]
+	c := planner.After(d.layout, d.rekeyings(d.layout, nil)).Cells[0]
 	if c.Node("e1").Moves != 0 || c.Node("e2").Moves != 1 {
 		t.Errorf("the nodes become %+v", c.Nodes)
 	}

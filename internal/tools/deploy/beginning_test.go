@@ -9,12 +9,13 @@ import (
 
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/warden"
+	"ledgerline/internal/tools/planner"
 )
 
 var expired = time.Unix(1_000_000_000, 0)
 
 func folderOfTwoCells(t *testing.T) (Folder, *cluster.Layout) {
-	layout, err := cluster.Local(cluster.Shape{Cells: 2, Gateways: 1, Variants: cluster.DefaultPlan().Variants})
+	layout, err := planner.Local(planner.Shape{Cells: 2, Gateways: 1, Variants: planner.DefaultPlan().Variants})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -22,7 +23,7 @@ func folderOfTwoCells(t *testing.T) (Folder, *cluster.Layout) {
 		layout.Cells[i].RatedLoad = 1000
 	}
 	f := Folder(t.TempDir())
-	if err := errors.Join(layout.ChoosePorts(), warden.Permit(string(f), "cell-0", expired), layout.Write(f.path(LocalLayoutName))); err != nil {
+	if err := errors.Join(planner.ChoosePorts(layout), warden.Permit(string(f), "cell-0", expired), layout.Write(f.path(LocalLayoutName))); err != nil {
 		t.Fatal(err)
 	}
 	return f, layout

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"testing"
 
-	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/pki"
+	"ledgerline/internal/tools/planner"
 )
 
 func TestARunningUpTakesUpANewSecret(t *testing.T) {
@@ -18,11 +18,11 @@ func TestARunningUpTakesUpANewSecret(t *testing.T) {
 	f := Folder(t.TempDir())
 	authority, err := pki.OpenAuthority(f.path("keys", authorityName))
 	must(err)
-	plan := cluster.DefaultPlan()
-	layout, err := cluster.Local(cluster.Shape{Cells: 1, Gateways: 1, Variants: plan.Variants})
+	plan := planner.DefaultPlan()
+	layout, err := planner.Local(planner.Shape{Cells: 1, Gateways: 1, Variants: plan.Variants})
 	must(err)
 	layout.Cells[0].RatedLoad = 1000
-	must(layout.ChoosePorts())
+	must(planner.ChoosePorts(layout))
 	must(layout.Write(f.path(LocalLayoutName)))
 	orders := f.LocalOrders(layout, authority)
 	must(f.Rotate(false))

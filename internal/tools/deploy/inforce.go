@@ -12,6 +12,7 @@ import (
 	"ledgerline/internal/core/layout"
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/orders"
+	"ledgerline/internal/tools/planner"
 )
 
 // A folder only says what somebody once wanted. It may be a stale copy, or hold a step that was never
@@ -58,10 +59,10 @@ func (s *Survey) InForce(ctx context.Context, out io.Writer) *cluster.Layout {
 			fmt.Fprintf(out, "%s has not taken the step that an earlier `deploy` wrote, so this run begins without it\n", c.Name)
 		}
 		if i == 0 {
-			l.KeepClaims(s.layout)
+			planner.KeepClaims(l, s.layout)
 		}
 	}
-	l.Readmit(s.otherLayouts())
+	planner.Readmit(l, s.otherLayouts())
 	elsewhere := map[string]*orders.Request{}
 	for _, m := range l.Machines {
 		asked, listed := s.layout.Machine(m.Name)

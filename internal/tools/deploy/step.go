@@ -18,6 +18,7 @@ import (
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/orders"
 	"ledgerline/internal/daemon/warden"
+	"ledgerline/internal/tools/planner"
 )
 
 // Apply and Watch both go in steps. Each surveys the cluster, brings the folders up to what the cells have committed,
@@ -61,7 +62,7 @@ type run struct {
 	// written is the signature of the last layout that this run wrote the folder for.
 	written []byte
 	// proposed are the moves that it has yet to see made.
-	proposed []cluster.Move
+	proposed []planner.Move
 	waitsFor string
 }
 
@@ -76,7 +77,7 @@ func (r *run) step(ctx context.Context, act func(context.Context) error) error {
 	if err != nil {
 		return err
 	}
-	r.proposed = slices.DeleteFunc(r.proposed, func(m cluster.Move) bool {
+	r.proposed = slices.DeleteFunc(r.proposed, func(m planner.Move) bool {
 		if m.IsMade(r.layout) {
 			fmt.Fprintln(r.out, m)
 		}
@@ -129,7 +130,7 @@ func (r *run) look(ctx context.Context) error {
 
 // publish makes a layout the cluster's: in the folder, and then with each warden that answers. It must move no node.
 // A machine that the plan gives up gets no new series of keys. It does get the layout, since its monitor may lead.
-func (r *run) publish(ctx context.Context, plan *cluster.Plan, layout *cluster.Layout) error {
+func (r *run) publish(ctx context.Context, plan *planner.Plan, layout *cluster.Layout) error {
 	s := r.survey
 	layout.Sign(s.authority)
 	highest := s.highestSerial()
@@ -184,8 +185,8 @@ func (r *run) undelivered(machine string) error {
 }
 
 // propose offers each cell those of the moves that it can afford now. A later step sees what has become of them.
-func (r *run) propose(ctx context.Context, moves []cluster.Move) error {
-	var chosen []cluster.Move
+func (r *run) propose(ctx context.Context, moves []planner.Move) error {
+	var chosen []planner.Move
 	var obstacles []obstacle
 	for i := range r.layout.Cells {
 		now, waits := r.choose(&r.layout.Cells[i], moves)
@@ -195,7 +196,7 @@ func (r *run) propose(ctx context.Context, moves []cluster.Move) error {
 	if len(chosen) == 0 {
 		return mostHopeful(obstacles)
 	}
-	next := r.layout.After(chosen)
+	next := planner.After(r.layout, chosen)
 	err := next.Check()
 	if err != nil {
 		return err
@@ -222,8 +223,8 @@ func (r *run) propose(ctx context.Context, moves []cluster.Move) error {
 
 var errCommitting = errors.New("the monitors have not committed the next layout: see `ledgerline status`")
 
-func (r *run) choose(c *cluster.Cell, moves []cluster.Move) (now []cluster.Move, obstacles []obstacle) {
-	var possible []cluster.Move
+func (r *run) choose(c *cluster.Cell, moves []planner.Move) (now []planner.Move, obstacles []obstacle) {
+	var possible []planner.Move
 	for _, m := range withoutCrowding(c, moves) {
 		switch {
 		case m.Cell != c.Name:
@@ -255,10 +256,10 @@ func (r *run) choose(c *cluster.Cell, moves []cluster.Move) (now []cluster.Move,
 }
 
 // withoutCrowding holds a monitor back while another has yet to leave its new machine.
-func withoutCrowding(c *cluster.Cell, moves []cluster.Move) []cluster.Move {
-	leaves := func(m cluster.Move) bool { return m.Cell == c.Name && m.Kind == node.Monitor && m.From != m.To }
-	return slices.DeleteFunc(slices.Clone(moves), func(m cluster.Move) bool {
-		return leaves(m) && slices.ContainsFunc(moves, func(other cluster.Move) bool { return leaves(other) && other.From == m.To })
+func withoutCrowding(c *cluster.Cell, moves []planner.Move) []planner.Move {
+	leaves := func(m planner.Move) bool { return m.Cell == c.Name && m.Kind == node.Monitor && m.From != m.To }
+	return slices.DeleteFunc(slices.Clone(moves), func(m planner.Move) bool {
+		return leaves(m) && slices.ContainsFunc(moves, func(other planner.Move) bool { return leaves(other) && other.From == m.To })
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/tools/planner"
 )
 
 const watchEvery = 500 * time.Millisecond
@@ -37,15 +38,15 @@ func (f Folder) Watch(ctx context.Context, planPath string, replaceAfter time.Du
 	}
 }
 
-func (f Folder) readPlan(path string) (*cluster.Plan, error) {
+func (f Folder) readPlan(path string) (*planner.Plan, error) {
 	running, err := f.Layout()
 	if err != nil {
 		return nil, err
 	}
-	return cluster.ReadPlanFor(path, running)
+	return planner.ReadPlanFor(path, running)
 }
 
-func (r *run) mend(ctx context.Context, plan *cluster.Plan, replaceAfter time.Duration) error {
+func (r *run) mend(ctx context.Context, plan *planner.Plan, replaceAfter time.Duration) error {
 	err := r.publish(ctx, plan, r.layout)
 	if err != nil {
 		return err

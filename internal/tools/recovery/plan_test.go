@@ -19,6 +19,7 @@ import (
 	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/daemon/warden"
+	"ledgerline/internal/tools/planner"
 	"ledgerline/meta"
 )
 
@@ -42,7 +43,7 @@ func must[T any](value T, err error) T {
 }
 
 func newPast(t *testing.T) *past {
-	layout := must(cluster.Local(cluster.DefaultPlan().Shape))
+	layout := must(planner.Local(planner.DefaultPlan().Shape))
 	p := &past{t: t, cell: &layout.Cells[0], state: state.Genesis()}
 	p.authority = must(pki.OpenAuthority(filepath.Join(t.TempDir(), "authority.pem")))
 	p.leader = p.keyOf("m1")

@@ -1,4 +1,4 @@
-package cluster
+package planner
 
 import (
 	"errors"
@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/daemon/cluster"
 )
 
 // ErrPortTaken says that a gateway cannot have the address that its clients know.
@@ -56,7 +57,7 @@ func shuffledPorts() []int {
 // ChoosePorts gives a free loopback port to every address that is missing, and to those between
 // nodes that are taken. Clients have noted the gateways' addresses, so if one of those is taken,
 // it changes nothing and fails with ErrPortTaken.
-func (l *Layout) ChoosePorts() error {
+func ChoosePorts(l *cluster.Layout) error {
 	var held []net.Listener
 	defer func() {
 		for _, listener := range held {
@@ -71,7 +72,7 @@ func (l *Layout) ChoosePorts() error {
 		return err
 	}
 	var wanting []*string
-	for _, address := range l.listeners() {
+	for _, address := range listeners(l) {
 		if *address == "" {
 			wanting = append(wanting, address)
 			continue
@@ -80,7 +81,7 @@ func (l *Layout) ChoosePorts() error {
 		if err == nil {
 			err = hold(*address)
 		}
-		if err != nil && slices.Contains(l.gateways(), *address) {
+		if err != nil && slices.Contains(gatewaysOf(l), *address) {
 			return fmt.Errorf("%w: %w", ErrPortTaken, err)
 		}
 		if err != nil {
@@ -95,7 +96,7 @@ func (l *Layout) ChoosePorts() error {
 	if len(wanting) > 0 {
 		return errors.New("too few loopback ports are free")
 	}
-	notePorts(l.gateways())
+	notePorts(gatewaysOf(l))
 	return nil
 }
 
@@ -145,7 +146,7 @@ func notePorts(addresses []string) {
 		return
 	}
 	for _, address := range addresses {
-		_ = os.WriteFile(filepath.Join(portNotes, strconv.Itoa(portOf(address))), nil, 0o600)
+		_ = os.WriteFile(filepath.Join(portNotes, strconv.Itoa(cluster.PortOf(address))), nil, 0o600)
 	}
 }
 
@@ -166,14 +167,14 @@ func notedPorts() map[int]time.Time {
 	return notedAt
 }
 
-func (l *Layout) gateways() (addresses []string) {
+func gatewaysOf(l *cluster.Layout) (addresses []string) {
 	for _, c := range l.Cells {
 		addresses = append(addresses, c.Gateways()...)
 	}
 	return addresses
 }
 
-func (l *Layout) listeners() (addresses []*string) {
+func listeners(l *cluster.Layout) (addresses []*string) {
 	for _, c := range l.Cells {
 		for i := range c.Nodes {
 			n := &c.Nodes[i]

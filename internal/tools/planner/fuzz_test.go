@@ -1,4 +1,4 @@
-package cluster
+package planner
 
 import (
 	"os"
@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/BurntSushi/toml"
+
+	"ledgerline/internal/daemon/cluster"
 )
 
 const samplePlan = `cells = 1
@@ -63,7 +65,7 @@ func FuzzLayout(f *testing.F) {
 	f.Add(string(text))
 
 	f.Fuzz(func(t *testing.T, text string) {
-		layout, err := Read(write(t, path, text))
+		layout, err := cluster.Read(write(t, path, text))
 		if err != nil {
 			return
 		}
@@ -74,12 +76,12 @@ func FuzzLayout(f *testing.F) {
 	})
 }
 
-func checkSurvives(t *testing.T, layout *Layout, path string) {
+func checkSurvives(t *testing.T, layout *cluster.Layout, path string) {
 	text, err := toml.Marshal(layout)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, err := Read(write(t, path, string(text))); err != nil {
+	if _, err := cluster.Read(write(t, path, string(text))); err != nil {
 		t.Fatalf("a layout that was accepted cannot be read back: %v", err)
 	}
 }

@@ -1,4 +1,4 @@
-package cluster
+package planner
 
 import (
 	"fmt"
@@ -7,28 +7,29 @@ import (
 	"strings"
 
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/daemon/cluster"
 )
 
 // Warnings says which single losses, of a machine or of a site, would cost a
 // cell more than one monitor and one seat.
-func (l *Layout) Warnings() (warnings []string) {
-	warnings = l.sharedHosts()
+func Warnings(l *cluster.Layout) (warnings []string) {
+	warnings = sharedHosts(l)
 	for i := range l.Cells {
 		c := &l.Cells[i]
-		warnings = append(warnings, c.warnings("machine", func(n Node) string { return n.Machine })...)
-		warnings = append(warnings, c.sharedMachines()...)
+		warnings = append(warnings, lossWarnings(c, "machine", func(n cluster.Node) string { return n.Machine })...)
+		warnings = append(warnings, sharedMachines(c)...)
 		if l.Machines[0].Site != "" {
-			warnings = append(warnings, c.warnings("site", func(n Node) string { return l.siteOf(n.Machine) })...)
+			warnings = append(warnings, lossWarnings(c, "site", func(n cluster.Node) string { return siteOf(l, n.Machine) })...)
 		}
 	}
 	return warnings
 }
 
 // sharedHosts warns of machines that were deployed with two spellings of one host.
-func (l *Layout) sharedHosts() (warnings []string) {
+func sharedHosts(l *cluster.Layout) (warnings []string) {
 	holders := map[string]string{}
 	for _, m := range l.Machines {
-		key := hostKey(l.hostOf(m))
+		key := hostKey(l.HostOf(m))
 		if holders[key] != "" && key != "" {
 			warnings = append(warnings, fmt.Sprintf("%s and %s have one host, whose loss would take both: give one of them another", holders[key], m.Name))
 		}
@@ -38,16 +39,16 @@ func (l *Layout) sharedHosts() (warnings []string) {
 }
 
 // Advice is for a cell that has yet to start, since it keeps its number of monitors. It is empty if there is none.
-func (c *Cell) Advice() string {
-	if len(c.Describe().Monitors) > minMonitors {
+func Advice(c *cluster.Cell) string {
+	if len(c.Describe().Monitors) > cluster.MinMonitors {
 		return ""
 	}
 	return c.Name + " gets three monitors, so while one is away, a reboot of another's machine needs `ledgerline admit`, and the loss of its disk " +
 		"`ledgerline recover`. Four machines or more (five, in three sites) would need neither, but must be listed before the cell first starts"
 }
 
-// warnings considers the loss of each place, be it a machine or a site.
-func (c *Cell) warnings(noun string, placeOf func(Node) string) (warnings []string) {
+// lossWarnings considers the loss of each place, be it a machine or a site.
+func lossWarnings(c *cluster.Cell, noun string, placeOf func(cluster.Node) string) (warnings []string) {
 	places := map[string]bool{}
 	for _, n := range c.Nodes {
 		places[placeOf(n)] = true
@@ -84,7 +85,7 @@ func (c *Cell) warnings(noun string, placeOf func(Node) string) (warnings []stri
 }
 
 // sharedMachines warns of machines that could come to hold two seats.
-func (c *Cell) sharedMachines() []string {
+func sharedMachines(c *cluster.Cell) []string {
 	variantOn, shared := map[string]string{}, map[string]bool{}
 	for _, n := range c.Nodes {
 		if n.Kind != node.Executor {

@@ -1,4 +1,4 @@
-package cluster
+package planner
 
 import (
 	"cmp"
@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/daemon/cluster"
 )
 
 // A node that moves starts empty, so a running cell can afford only so many
@@ -24,13 +25,13 @@ type Move struct {
 	Generation uint64
 }
 
-func (n *Node) moveTo(cell string, to *Host) Move {
+func moveTo(n *cluster.Node, cell string, to *Host) Move {
 	return Move{Cell: cell, Node: n.ID, From: n.Machine, To: to.Name, Kind: n.Kind, Variant: n.Variant, Host: to.Address, Generation: n.Moves}
 }
 
 // Rekeying returns the move that leaves a node on its machine, and gives it a new generation.
-func (n *Node) Rekeying(cell string) Move {
-	return n.moveTo(cell, &Host{Name: n.Machine, Address: n.host()})
+func Rekeying(n *cluster.Node, cell string) Move {
+	return moveTo(n, cell, &Host{Name: n.Machine, Address: n.Host()})
 }
 
 func (m Move) String() string {
@@ -48,24 +49,24 @@ func (m Move) String() string {
 var kinds = []node.Kind{node.Monitor, node.Gateway, node.Executor}
 
 // resume is inherit for a single step, which gives machines their new hosts at once and adds no node.
-func (p *placer) resume(running *Layout) error {
+func (p *placer) resume(running *cluster.Layout) error {
 	wanted := slices.Clone(p.layout.Cells)
 	err := p.inherit(running)
 	if err != nil {
 		return err
 	}
 	for i, old := range running.Cells {
-		if !slices.EqualFunc(old.Nodes, wanted[i].Nodes, func(a, b Node) bool { return a.ID == b.ID }) {
+		if !slices.EqualFunc(old.Nodes, wanted[i].Nodes, func(a, b cluster.Node) bool { return a.ID == b.ID }) {
 			return errors.New("the gateways and standbys of a running cluster cannot change without --apply")
 		}
 	}
 	for _, h := range p.Hosts {
-		for _, n := range p.layout.nodesOn(h.Name) {
+		for _, n := range p.layout.NodesOn(h.Name) {
 			// Nothing tells a new address from a new machine, beside which the old one may run again.
-			if n.host() != h.Address {
+			if n.Host() != h.Address {
 				n.Moves++
 			}
-			n.listenAt(h.Address, portOf(n.Links))
+			listenAt(n, h.Address, cluster.PortOf(n.Links))
 		}
 	}
 	return nil
@@ -76,7 +77,7 @@ const wardensPerLayout = 10_000
 
 // lastWarden returns the number after which the next layout numbers the wardens that it adds.
 // A machine that was removed may boot again, so each layout has numbers of its own.
-func (l *Layout) lastWarden() int {
+func lastWarden(l *cluster.Layout) int {
 	last := int(l.Serial+1) * wardensPerLayout
 	for _, m := range l.Machines {
 		number, _ := strconv.Atoi(m.Warden[1:])
@@ -86,7 +87,7 @@ func (l *Layout) lastWarden() int {
 }
 
 // inherit gives the nodes and wardens of a running cluster their places.
-func (p *placer) inherit(running *Layout) error {
+func (p *placer) inherit(running *cluster.Layout) error {
 	if len(running.Cells) > len(p.layout.Cells) {
 		return errors.New("a cell cannot be removed, since its volumes cannot move")
 	}
@@ -106,19 +107,19 @@ func (p *placer) inherit(running *Layout) error {
 		p.layout.Cells[i].Added = i >= len(running.Cells) || running.Cells[i].Added
 	}
 	for i, old := range running.Cells {
-		if slices.ContainsFunc(p.layout.Cells[i].Nodes, func(n Node) bool { return old.Node(n.ID) != nil && old.Node(n.ID).Variant != n.Variant }) {
+		if slices.ContainsFunc(p.layout.Cells[i].Nodes, func(n cluster.Node) bool { return old.Node(n.ID) != nil && old.Node(n.ID).Variant != n.Variant }) {
 			return errors.New("the variants of a running cluster cannot change")
 		}
 		p.layout.Cells[i].Nodes = slices.Clone(old.Nodes)
 		p.layout.Cells[i].Imported = old.Imported
 		p.layout.Cells[i].FirstLeaseMillis = old.FirstLeaseMillis
 	}
-	last := running.lastWarden()
+	last := lastWarden(running)
 	for i := range p.layout.Machines {
 		m := &p.layout.Machines[i]
 		if old, ok := running.Machine(m.Name); ok {
 			m.Warden = old.Warden
-			m.Awaited = old.Awaited && running.IsEmpty(m.Name)
+			m.Awaited = old.Awaited && IsEmpty(running, m.Name)
 		} else {
 			m.Awaited = true
 			last++
@@ -130,11 +131,11 @@ func (p *placer) inherit(running *Layout) error {
 
 // checkHostsAreFree refuses to give a machine the host at which another has nodes.
 // A host has one warden, so the start of the new one would end those nodes before they had moved.
-func (p *Plan) checkHostsAreFree(running *Layout) error {
+func (p *Plan) checkHostsAreFree(running *cluster.Layout) error {
 	for _, h := range p.Hosts {
 		for _, m := range running.Machines {
-			isThere := func(n *Node) bool { return hostKey(n.host()) == hostKey(h.Address) }
-			if m.Name != h.Name && slices.ContainsFunc(running.nodesOn(m.Name), isThere) && !slices.ContainsFunc(running.nodesOn(h.Name), isThere) {
+			isThere := func(n *cluster.Node) bool { return hostKey(n.Host()) == hostKey(h.Address) }
+			if m.Name != h.Name && slices.ContainsFunc(running.NodesOn(m.Name), isThere) && !slices.ContainsFunc(running.NodesOn(h.Name), isThere) {
 				return HostIsTaken(h.Name, m.Name)
 			}
 		}
@@ -150,7 +151,7 @@ func HostIsTaken(machine, holder string) error {
 
 // Standstill returns the layout in which a running cluster has the plan's hosts and settings,
 // but no node moves and no cell is added. It fails if a machine with nodes is no longer listed.
-func (p *Plan) Standstill(running *Layout) (*Layout, error) {
+func (p *Plan) Standstill(running *cluster.Layout) (*cluster.Layout, error) {
 	pl, err := p.newPlacer(running)
 	if err == nil {
 		err = pl.resume(running)
@@ -159,12 +160,12 @@ func (p *Plan) Standstill(running *Layout) (*Layout, error) {
 		return nil, err
 	}
 	pl.layout.Cells = pl.layout.Cells[:len(running.Cells)]
-	pl.layout.descendFrom(running)
+	descendFrom(pl.layout, running)
 	return pl.layout, pl.layout.Check()
 }
 
 // KeepsAMajority reports whether enough of a running cell's monitors stay as they are to record the moves of the rest.
-func (c *Cell) KeepsAMajority(running *Cell) bool {
+func KeepsAMajority(c *cluster.Cell, running *cluster.Cell) bool {
 	before := running.Describe().MonitorMoves
 	moved := 0
 	for id, moves := range c.Describe().MonitorMoves {
@@ -181,7 +182,7 @@ func (p *Plan) host(name string) *Host {
 }
 
 // step makes as many of a running cell's moves as it can afford at once.
-func (p *placer) step(c *Cell) error {
+func (p *placer) step(c *cluster.Cell) error {
 	leaving, err := p.leaving(c)
 	if err != nil {
 		return err
@@ -199,7 +200,7 @@ func (p *placer) step(c *Cell) error {
 }
 
 // evict moves a node that cannot stay where it is.
-func (p *placer) evict(c *Cell, n *Node) error {
+func (p *placer) evict(c *cluster.Cell, n *cluster.Node) error {
 	to := p.best(c, n)
 	if to == nil {
 		return fmt.Errorf("no machine may take over %s of %s", n.ID, c.Name)
@@ -208,7 +209,7 @@ func (p *placer) evict(c *Cell, n *Node) error {
 	return nil
 }
 
-func (p *placer) improveEachKind(c *Cell) {
+func (p *placer) improveEachKind(c *cluster.Cell) {
 	for _, kind := range kinds {
 		p.improve(c, kind)
 	}
@@ -216,8 +217,8 @@ func (p *placer) improveEachKind(c *Cell) {
 
 // leaving returns the nodes of the machines that are gone or, if there are
 // none, those that one machine may no longer run.
-func (p *placer) leaving(c *Cell) ([]*Node, error) {
-	var lost, unwanted []*Node
+func (p *placer) leaving(c *cluster.Cell) ([]*cluster.Node, error) {
+	var lost, unwanted []*cluster.Node
 	lostMonitors, keptVariants := 0, map[string]bool{}
 	for i := range c.Nodes {
 		n := &c.Nodes[i]
@@ -241,8 +242,8 @@ func (p *placer) leaving(c *Cell) ([]*Node, error) {
 		return lost, nil
 	}
 	// A machine that holds much of a cell gives it up a monitor and a variant at a time.
-	first := map[node.Kind]*Node{}
-	return slices.DeleteFunc(unwanted, func(n *Node) bool {
+	first := map[node.Kind]*cluster.Node{}
+	return slices.DeleteFunc(unwanted, func(n *cluster.Node) bool {
 		if first[n.Kind] == nil {
 			first[n.Kind] = n
 		}
@@ -252,8 +253,8 @@ func (p *placer) leaving(c *Cell) ([]*Node, error) {
 
 // improve moves the one node of a kind that gains most: in safety if any does,
 // and else in room.
-func (p *placer) improve(c *Cell, kind node.Kind) {
-	var chosen *Node
+func (p *placer) improve(c *cluster.Cell, kind node.Kind) {
+	var chosen *cluster.Node
 	var destination *Host
 	var greatest []int
 	for i := range c.Nodes {
@@ -285,8 +286,8 @@ func (p *placer) improve(c *Cell, kind node.Kind) {
 // move, since that costs a resync.
 const worthPercent = 50
 
-func (p *placer) move(c *Cell, n *Node, to *Host) {
-	p.moves = append(p.moves, n.moveTo(c.Name, to))
+func (p *placer) move(c *cluster.Cell, n *cluster.Node, to *Host) {
+	p.moves = append(p.moves, moveTo(n, c.Name, to))
 	n.Moves++
-	p.layout.resettle(c, n, to)
+	resettle(p.layout, c, n, to)
 }

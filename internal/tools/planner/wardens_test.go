@@ -1,6 +1,10 @@
-package cluster
+package planner
 
-import "testing"
+import (
+	"testing"
+
+	"ledgerline/internal/daemon/cluster"
+)
 
 func TestANewMachineNeverGetsTheWardenOfARemovedOne(t *testing.T) {
 	planOf := func(names ...string) *Plan {
@@ -10,7 +14,7 @@ func TestANewMachineNeverGetsTheWardenOfARemovedOne(t *testing.T) {
 		}
 		return p
 	}
-	var layout *Layout
+	var layout *cluster.Layout
 	owners := map[string]string{}
 	for _, p := range []*Plan{planOf("a", "b", "c", "d"), planOf("a", "b", "c"), planOf("a", "b", "c", "e"), planOf("a", "b", "c"), planOf("a", "b", "c", "f")} {
 		var err error

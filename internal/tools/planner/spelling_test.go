@@ -1,4 +1,4 @@
-package cluster
+package planner
 
 import (
 	"fmt"
@@ -7,10 +7,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"ledgerline/internal/daemon/cluster"
 )
 
 // readMachines reads a cluster file whose machines are given as "host|site|name", of which the later parts may be left out.
-func readMachines(t *testing.T, running *Layout, machines ...string) (*Plan, error) {
+func readMachines(t *testing.T, running *cluster.Layout, machines ...string) (*Plan, error) {
 	var text strings.Builder
 	for _, machine := range machines {
 		parts := strings.Split(machine+"||", "|")
@@ -74,7 +76,7 @@ func TestWordsThatRunTogetherAreTheSameSite(t *testing.T) {
 }
 
 // deployedAsTyped lays machines out with no respelling, as release 0.6.0 did.
-func deployedAsTyped(t *testing.T, machines []string) *Layout {
+func deployedAsTyped(t *testing.T, machines []string) *cluster.Layout {
 	p := DefaultPlan()
 	for _, machine := range machines {
 		parts := strings.Split(machine+"||", "|")
@@ -117,7 +119,7 @@ func TestAClusterThatWasDeployedWithTwoSpellingsGoesOnAndIsWarned(t *testing.T) 
 		t.Fatal(err)
 	}
 	next, _ := arrive(t, p, running)
-	warnings := strings.Join(next.Warnings(), "\n")
+	warnings := strings.Join(Warnings(next), "\n")
 	if !strings.Contains(warnings, "a and b have one host") || !strings.Contains(warnings, "without site East, cell-0 stops") {
 		t.Errorf("the warnings are:\n%s", warnings)
 	}

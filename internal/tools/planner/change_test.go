@@ -1,15 +1,14 @@
-package cluster
+package planner
 
 import (
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 
 	rule "ledgerline/internal/core/layout"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/daemon/pki"
+	"ledgerline/internal/daemon/cluster"
 )
 
 func TestAnyEditIsOnePlanThatMovesNoNodeTwice(t *testing.T) {
@@ -31,7 +30,7 @@ func TestAnyEditIsOnePlanThatMovesNoNodeTwice(t *testing.T) {
 		}
 		layout := prepared
 		for _, i := range random.Perm(len(moves)) {
-			next := layout.After(moves[i : i+1])
+			next := After(layout, moves[i:i+1])
 			m := moves[i]
 			if !m.IsDue(layout) || !m.IsMade(next) || !next.Of(next.Cell(m.Cell)).Follows(layout.Of(layout.Cell(m.Cell))) {
 				t.Fatalf("seed %d: this does not follow from the moves before it: %v", seed, m)
@@ -58,7 +57,7 @@ func TestReplacingASiteCopiesOnlyItsStores(t *testing.T) {
 		t.Fatal(err)
 	}
 	moves, err := p.Moves(prepared)
-	if err != nil || len(moves) == 0 || slices.ContainsFunc(moves, func(m Move) bool { return running.siteOf(m.From) != "site0" }) {
+	if err != nil || len(moves) == 0 || slices.ContainsFunc(moves, func(m Move) bool { return siteOf(running, m.From) != "site0" }) {
 		t.Errorf("the moves are %v (%v)", moves, err)
 	}
 }
@@ -69,31 +68,9 @@ func TestALostMachinesMonitorJoinsNoOther(t *testing.T) {
 		running, _ := arrive(t, p, nil)
 		lost := running.Cells[0].Node("m1").Machine
 		moves, err := p.Replacements(running, func(_, machine string) bool { return machine == lost })
-		left := running.After(moves).nodesOn(lost)
+		left := After(running, moves).NodesOn(lost)
 		if replaced != (err == nil) || len(left) != count(!replaced) || !replaced && left[0].Kind != node.Monitor {
 			t.Errorf("among %d machines, the moves are %v (%v)", machines, moves, err)
-		}
-	}
-}
-
-func TestOnlyTheAuthoritySignsALayout(t *testing.T) {
-	layout, _ := arrive(t, planOf(3, 0, 1), nil)
-	authority, _ := pki.NewAuthority()
-	successor, _ := authority.RotateAuthority()
-	stranger, _ := pki.NewAuthority()
-	deputy, _ := successor.IssueDeputy("host0", layout.Identities(layout.Machines[0]))
-	for signer, accepted := range map[*pki.Authority]bool{authority: true, successor: true, stranger: false, deputy.AsAuthority(): false} {
-		layout.Sign(signer)
-		text := string(layout.Text())
-		read, err := Parse(strings.ReplaceAll(text, "\n", "\r\n"))
-		if err != nil || read.IsSigned(authority.Trust()) != accepted {
-			t.Errorf("a layout of %s should be accepted: %v (%v)", signer.Machine(), accepted, err)
-		}
-		for old, edited := range map[string]string{"host1:7000": "host9:7000", `"Hosts":["host0"`: `"Hosts":["host9"`} {
-			read, err = Parse(strings.Replace(text, old, edited, 1))
-			if err != nil || read.IsSigned(authority.Trust()) {
-				t.Errorf("the signature holds with %s (%v)", edited, err)
-			}
 		}
 	}
 }
@@ -117,7 +94,7 @@ func TestMovesOfTwoCellsNeverTakeOnePort(t *testing.T) {
 	running, _ := arrive(t, planOf(3, 0, 2), nil)
 	var addresses []string
 	for _, c := range running.Cells {
-		next := running.After([]Move{c.Node("m1").moveTo(c.Name, &Host{Name: "spare", Address: "spare"})})
+		next := After(running, []Move{moveTo(c.Node("m1"), c.Name, &Host{Name: "spare", Address: "spare"})})
 		addresses = append(addresses, next.Cell(c.Name).Node("m1").Links)
 	}
 	if addresses[0] == addresses[1] {
@@ -128,22 +105,22 @@ func TestMovesOfTwoCellsNeverTakeOnePort(t *testing.T) {
 func TestAChangePartsTwoNodesThatHaveOnePort(t *testing.T) {
 	p := planOf(3, 0, 2)
 	running, _ := arrive(t, p, nil)
-	here := running.nodesOn(p.Hosts[0].Name)
+	here := running.NodesOn(p.Hosts[0].Name)
 	displaced := here[len(here)-1]
 	displaced.Links = here[0].Links
 	moves, err := p.Moves(running)
 	if err != nil || len(moves) != 1 || moves[0].IsMade(running) {
 		t.Fatalf("the moves are %v (%v)", moves, err)
 	}
-	next := running.After(moves)
-	if next.isDisplaced(next.Cells[1].Node(displaced.ID)) || !moves[0].IsMade(next) {
+	next := After(running, moves)
+	if isDisplaced(next, next.Cells[1].Node(displaced.ID)) || !moves[0].IsMade(next) {
 		t.Errorf("after %v the nodes are %+v", moves, next.Cells[1].Nodes)
 	}
 }
 
 func TestTwoCopiesOfTheFolderThatAddOneCellMakeNoTwins(t *testing.T) {
 	running, _ := arrive(t, planOf(3, 0, 1), nil)
-	add := func(only int) *Layout {
+	add := func(only int) *cluster.Layout {
 		p := planOf(3, 0, 2)
 		for i := range p.Hosts {
 			p.Hosts[i].Cells = []string{"cell-0"}
@@ -159,7 +136,7 @@ func TestTwoCopiesOfTheFolderThatAddOneCellMakeNoTwins(t *testing.T) {
 		l.Cells[1].Lineage.Signature = []byte("signed")
 		return l
 	}
-	begins := func(folder, committed *Layout) bool {
+	begins := func(folder, committed *cluster.Layout) bool {
 		c := rule.Choice{Folder: folder.Of(&folder.Cells[1])}
 		c.Unclaimed = rule.AwaitsClaim("cell-1", folder.Of(&folder.Cells[0]), committed.Of(&committed.Cells[0]), false)
 		c.Hear(map[string]*wire.DisposalReport{"m1": {}, "m2": {}}, "m2", 3)
@@ -172,7 +149,7 @@ func TestTwoCopiesOfTheFolderThatAddOneCellMakeNoTwins(t *testing.T) {
 		}
 		caughtUp := lost.Clone()
 		caughtUp.Cells[0] = won.Cells[0]
-		caughtUp.KeepClaims(lost)
+		KeepClaims(caughtUp, lost)
 		if !begins(caughtUp, won) || !slices.Equal(caughtUp.Cells[1].Nodes, won.Cells[1].Nodes) {
 			t.Errorf("the copy that lost goes on with %+v", caughtUp.Cells[1].Nodes)
 		}

@@ -1,4 +1,4 @@
-package cluster
+package planner
 
 import (
 	"errors"
@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/input"
 )
 
@@ -28,7 +29,7 @@ func planOf(machines, sites, cells int) *Plan {
 }
 
 // arrive takes steps until no node moves, and checks that a cell can afford each.
-func arrive(t *testing.T, p *Plan, layout *Layout) (_ *Layout, steps int) {
+func arrive(t *testing.T, p *Plan, layout *cluster.Layout) (_ *cluster.Layout, steps int) {
 	t.Helper()
 	for ; steps < 100; steps++ {
 		next, moves, err := p.Place(layout)
@@ -56,16 +57,16 @@ func arrive(t *testing.T, p *Plan, layout *Layout) (_ *Layout, steps int) {
 	return nil, 0
 }
 
-func harms(l *Layout) []string {
-	return slices.DeleteFunc(l.Warnings(), func(w string) bool { return !strings.HasPrefix(w, "without") })
+func harms(l *cluster.Layout) []string {
+	return slices.DeleteFunc(Warnings(l), func(w string) bool { return !strings.HasPrefix(w, "without") })
 }
 
 // expectSeatsCanPart demands copies on three machines of whichever three variants
 // have the seats, since a relief moves a seat only within its variant.
-func expectSeatsCanPart(t *testing.T, l *Layout) {
+func expectSeatsCanPart(t *testing.T, l *cluster.Layout) {
 	t.Helper()
 	for _, c := range l.Cells {
-		executors := slices.DeleteFunc(slices.Clone(c.Nodes), func(n Node) bool { return n.Kind != node.Executor })
+		executors := slices.DeleteFunc(slices.Clone(c.Nodes), func(n cluster.Node) bool { return n.Kind != node.Executor })
 		canPart := map[string]bool{}
 		for _, x := range executors {
 			for _, y := range executors {
@@ -108,7 +109,7 @@ func growAndDrain(t *testing.T, machines int, planFor func(machines int) *Plan) 
 	if harms := harms(layout); steps != 1 || len(harms) > 0 {
 		t.Errorf("after %d steps: %q", steps, harms)
 	}
-	if warnings := layout.Warnings(); (machines >= 9 || machines >= 2*len(p.Variants) && p.Hosts[0].Site == "") && len(warnings) > 0 {
+	if warnings := Warnings(layout); (machines >= 9 || machines >= 2*len(p.Variants) && p.Hosts[0].Site == "") && len(warnings) > 0 {
 		t.Error(warnings)
 	}
 	expectSeatsCanPart(t, layout)
@@ -116,7 +117,7 @@ func growAndDrain(t *testing.T, machines int, planFor func(machines int) *Plan) 
 	drained := planFor(machines + 3)
 	drained.Hosts[0].Drain, drained.Hosts[1].Drain = true, true
 	last, _ := arrive(t, drained, grown)
-	if left, harms := last.nodesOn("host0"), harms(last); len(left)+len(harms) > 0 {
+	if left, harms := last.NodesOn("host0"), harms(last); len(left)+len(harms) > 0 {
 		t.Errorf("after draining, %d nodes are left, and: %q", len(left), harms)
 	}
 	expectSeatsCanPart(t, last)
@@ -148,16 +149,16 @@ func TestSeatsCanPartAsSoonAsALostMachineIsReplaced(t *testing.T) {
 
 func TestNewMachinesGetNodes(t *testing.T) {
 	small, _ := arrive(t, planOf(1, 0, 1), nil)
-	if warnings := small.Warnings(); len(harms(small)) != 1 || !strings.Contains(warnings[0], "without machine host0, cell-0 stops") {
+	if warnings := Warnings(small); len(harms(small)) != 1 || !strings.Contains(warnings[0], "without machine host0, cell-0 stops") {
 		t.Errorf("one machine gives the warnings %q", warnings)
 	}
 	large, _ := arrive(t, planOf(9, 0, 1), small)
 	for _, m := range large.Machines {
-		if len(large.nodesOn(m.Name)) == 0 {
+		if len(large.NodesOn(m.Name)) == 0 {
 			t.Errorf("%s is idle", m.Name)
 		}
 	}
-	if warnings := large.Warnings(); len(warnings) > 0 {
+	if warnings := Warnings(large); len(warnings) > 0 {
 		t.Error(warnings)
 	}
 }
@@ -221,7 +222,7 @@ func TestTwoMonitorsOnOneOfSeveralMachinesAreRefused(t *testing.T) {
 	draining.Hosts[0].Drain = true
 	for name, c := range map[string]struct {
 		plan    *Plan
-		running *Layout
+		running *cluster.Layout
 	}{
 		"two machines":           {plan: planOf(2, 0, 1)},
 		"two that may run one":   {plan: byRoles},
@@ -238,7 +239,7 @@ func TestTwoMonitorsOnOneOfSeveralMachinesAreRefused(t *testing.T) {
 func TestACellOfThreeMonitorsIsAdvisedToHaveFour(t *testing.T) {
 	for machines, advised := range map[int]bool{3: true, 4: false} {
 		layout, _ := arrive(t, planOf(machines, 0, 1), nil)
-		advice := layout.Cells[0].Advice()
+		advice := Advice(&layout.Cells[0])
 		if strings.Contains(advice, "Four machines") != advised {
 			t.Errorf("the advice for %d machines is %q", machines, advice)
 		}
@@ -255,7 +256,7 @@ func TestTheFormerSettingThatAdmittedMonitorsStopsNoCluster(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, err = Read(path)
+	_, err = cluster.Read(path)
 	if err != nil {
 		t.Errorf("a layout that has the setting: %v", err)
 	}
@@ -272,7 +273,7 @@ func TestTheFormerSettingThatAdmittedMonitorsStopsNoCluster(t *testing.T) {
 
 func TestTwoSitesGetAWarning(t *testing.T) {
 	layout, _ := arrive(t, planOf(12, 2, 1), nil)
-	if warnings := layout.Warnings(); len(warnings) != 1 || !strings.Contains(warnings[0], "site") {
+	if warnings := Warnings(layout); len(warnings) != 1 || !strings.Contains(warnings[0], "site") {
 		t.Errorf("the warnings are %q", warnings)
 	}
 }

@@ -1,4 +1,4 @@
-package cluster
+package planner
 
 import (
 	"cmp"
@@ -12,6 +12,8 @@ import (
 	"golang.org/x/net/idna"
 	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
+
+	"ledgerline/internal/daemon/cluster"
 )
 
 // People spell one host or site in many ways. Taken for two, it could get two monitors, or every copy of a variant.
@@ -92,11 +94,11 @@ func siteKey(spelt string) string {
 
 // settleHost gives a machine its host and its name. One that is deployed keeps the spelling that it has, since another would count
 // as a move, and the name that followed from that. It reports whether the file has the very host that is deployed under that name.
-func (h *Host) settleHost(running *Layout) (isDeployed bool, err error) {
+func (h *Host) settleHost(running *cluster.Layout) (isDeployed bool, err error) {
 	typed := h.Address
 	h.Address, err = usualHost(typed)
 	for _, m := range running.Machines {
-		host := running.hostOf(m)
+		host := running.HostOf(m)
 		isNamed := m.Name == h.Name || h.Name == "" && m.Name == nameFor(host)
 		switch {
 		case !isNamed || host == "":
@@ -122,7 +124,7 @@ func canBeDialled(host string) bool {
 }
 
 // settleSites gives all machines of a site its first spelling. The deployed ones come first, so that an edit of case restarts no node.
-func (p *Plan) settleSites(running *Layout) {
+func (p *Plan) settleSites(running *cluster.Layout) {
 	first := map[string]string{}
 	settle := func(site string) string {
 		key := siteKey(site)

@@ -1,9 +1,11 @@
-package cluster
+package planner
 
 import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"ledgerline/internal/daemon/cluster"
 )
 
 // Place looks one step ahead. This file plans a whole change, in which each node goes straight to where it ends up.
@@ -20,7 +22,7 @@ func (p *Plan) Avoiding(off func(machine string) bool) *Plan {
 
 // Prepare returns a running layout with the plan's settings, new machines and new cells. No node
 // moves, no machine leaves, and the serial stays.
-func (p *Plan) Prepare(running *Layout) (*Layout, error) {
+func (p *Plan) Prepare(running *cluster.Layout) (*cluster.Layout, error) {
 	pl, err := p.newPlacer(running)
 	if err == nil {
 		err = pl.inherit(running)
@@ -32,7 +34,7 @@ func (p *Plan) Prepare(running *Layout) (*Layout, error) {
 	l.Serial = running.Serial
 	for _, m := range running.Machines {
 		if pl.host(m.Name) == nil {
-			m.Host = running.hostOf(m)
+			m.Host = running.HostOf(m)
 			l.Machines = append(l.Machines, m)
 		}
 	}
@@ -44,30 +46,30 @@ func (p *Plan) Prepare(running *Layout) (*Layout, error) {
 		return nil, err
 	}
 	pl.polish(added)
-	l.descendFrom(running)
-	l.claimAdded(running)
+	descendFrom(l, running)
+	claimAdded(l, running)
 	return l, l.Check()
 }
 
 // Conclude returns a layout without the empty machines that the plan does not list.
-func (p *Plan) Conclude(running *Layout) *Layout {
+func (p *Plan) Conclude(running *cluster.Layout) *cluster.Layout {
 	l := running.Clone()
-	l.Machines = slices.DeleteFunc(l.Machines, func(m Machine) bool { return p.host(m.Name) == nil && l.IsEmpty(m.Name) })
+	l.Machines = slices.DeleteFunc(l.Machines, func(m cluster.Machine) bool { return p.host(m.Name) == nil && IsEmpty(l, m.Name) })
 	return l
 }
 
 // Readmit lists each machine that has nodes and is missing, as after a cell's part was replaced by the committed one.
 // It takes the machine from one of some other layouts, or else gives its warden a new ID.
-func (l *Layout) Readmit(others []*Layout) {
+func Readmit(l *cluster.Layout, others []*cluster.Layout) {
 	for _, c := range l.Cells {
 		for _, n := range c.Nodes {
 			if _, listed := l.Machine(n.Machine); listed {
 				continue
 			}
-			m := Machine{Name: n.Machine, Host: n.host(), Warden: fmt.Sprint("w", l.lastWarden()+1)}
+			m := cluster.Machine{Name: n.Machine, Host: n.Host(), Warden: fmt.Sprint("w", lastWarden(l)+1)}
 			for _, other := range others {
 				known, listed := other.Machine(n.Machine)
-				if listed && !slices.ContainsFunc(l.Machines, func(m Machine) bool { return m.Warden == known.Warden }) {
+				if listed && !slices.ContainsFunc(l.Machines, func(m cluster.Machine) bool { return m.Warden == known.Warden }) {
 					m = known
 				}
 			}
@@ -77,16 +79,16 @@ func (l *Layout) Readmit(others []*Layout) {
 }
 
 // IsEmpty reports whether a machine has no nodes.
-func (l *Layout) IsEmpty(machine string) bool { return len(l.nodesOn(machine)) == 0 }
+func IsEmpty(l *cluster.Layout, machine string) bool { return len(l.NodesOn(machine)) == 0 }
 
 // GivesUp reports whether the plan no longer has a machine at the host that a layout gives it.
-func (p *Plan) GivesUp(l *Layout, m Machine) bool {
+func (p *Plan) GivesUp(l *cluster.Layout, m cluster.Machine) bool {
 	h := p.host(m.Name)
-	return h == nil || h.Address != l.hostOf(m)
+	return h == nil || h.Address != l.HostOf(m)
 }
 
 // Moves returns all that it takes to bring a prepared layout to the plan. No node is in it twice.
-func (p *Plan) Moves(running *Layout) (moves []Move, err error) {
+func (p *Plan) Moves(running *cluster.Layout) (moves []Move, err error) {
 	pl, err := p.newPlacer(running)
 	if err != nil {
 		return nil, err
@@ -111,7 +113,7 @@ func (p *Plan) Moves(running *Layout) (moves []Move, err error) {
 		return nil, err
 	}
 	// A cell that lacks nodes cannot afford the moves that are only for the better.
-	if !slices.ContainsFunc(p.Hosts, func(h Host) bool { return h.off && !goal.IsEmpty(h.Name) }) {
+	if !slices.ContainsFunc(p.Hosts, func(h Host) bool { return h.off && !IsEmpty(goal, h.Name) }) {
 		pl.polish(goal.Cells)
 	}
 	for i := range goal.Cells {
@@ -121,11 +123,11 @@ func (p *Plan) Moves(running *Layout) (moves []Move, err error) {
 }
 
 // movesBetween moves as few nodes as it can: those of one kind and variant may take each other's places in the goal.
-func (p *Plan) movesBetween(l *Layout, goal *Cell) (moves []Move) {
+func (p *Plan) movesBetween(l *cluster.Layout, goal *cluster.Cell) (moves []Move) {
 	running := l.Cell(goal.Name)
 	places := slices.Clone(goal.Nodes)
-	take := func(n Node, anywhere bool) (machine string) {
-		i := slices.IndexFunc(places, func(place Node) bool {
+	take := func(n cluster.Node, anywhere bool) (machine string) {
+		i := slices.IndexFunc(places, func(place cluster.Node) bool {
 			return place.Kind == n.Kind && place.Variant == n.Variant && (anywhere || place.Machine == n.Machine)
 		})
 		if i < 0 {
@@ -135,25 +137,25 @@ func (p *Plan) movesBetween(l *Layout, goal *Cell) (moves []Move) {
 		places = slices.Delete(places, i, i+1)
 		return machine
 	}
-	var homeless []Node
+	var homeless []cluster.Node
 	for _, n := range goal.Nodes {
 		old := running.Node(n.ID)
 		if old == nil {
-			old = &Node{ID: n.ID, Kind: n.Kind, Variant: n.Variant}
+			old = &cluster.Node{ID: n.ID, Kind: n.Kind, Variant: n.Variant}
 		}
 		home := p.host(take(*old, false))
 		if home == nil {
 			homeless = append(homeless, *old)
-		} else if home.Address != old.host() || l.isDisplaced(old) {
-			moves = append(moves, old.moveTo(goal.Name, home))
+		} else if home.Address != old.Host() || isDisplaced(l, old) {
+			moves = append(moves, moveTo(old, goal.Name, home))
 		}
 	}
 	for _, n := range homeless {
-		moves = append(moves, n.moveTo(goal.Name, p.host(take(n, true))))
+		moves = append(moves, moveTo(&n, goal.Name, p.host(take(n, true))))
 	}
 	for _, n := range running.Nodes {
 		if goal.Node(n.ID) == nil {
-			moves = append(moves, n.moveTo(goal.Name, new(Host)))
+			moves = append(moves, moveTo(&n, goal.Name, new(Host)))
 		}
 	}
 	return moves
@@ -161,12 +163,12 @@ func (p *Plan) movesBetween(l *Layout, goal *Cell) (moves []Move) {
 
 // Replacements finds the nodes of lost machines new places among the layout's machines, and changes nothing else.
 // The error names those for which there is none.
-func (p *Plan) Replacements(running *Layout, lost func(cell, machine string) bool) (moves []Move, err error) {
+func (p *Plan) Replacements(running *cluster.Layout, lost func(cell, machine string) bool) (moves []Move, err error) {
 	known := *p
 	known.Shape = p.namedAsIn(running)
 	known.Hosts = slices.DeleteFunc(slices.Clone(p.Hosts), func(h Host) bool {
 		m, listed := running.Machine(h.Name)
-		return !listed || running.hostOf(m) != h.Address || slices.ContainsFunc(running.Cells, func(c Cell) bool { return lost(c.Name, h.Name) })
+		return !listed || running.HostOf(m) != h.Address || slices.ContainsFunc(running.Cells, func(c cluster.Cell) bool { return lost(c.Name, h.Name) })
 	})
 	pl := &placer{Plan: &known, layout: running.Clone(), keepsMonitorsApart: true}
 	for i := range pl.layout.Cells {
@@ -181,31 +183,31 @@ func (p *Plan) Replacements(running *Layout, lost func(cell, machine string) boo
 }
 
 // After returns the layout that follows l by some moves.
-func (l *Layout) After(moves []Move) *Layout {
+func After(l *cluster.Layout, moves []Move) *cluster.Layout {
 	next := l.Clone()
 	next.Serial++
 	for _, m := range moves {
 		c := next.Cell(m.Cell)
 		if m.From == "" {
 			// A node gains at most two generations with each layout, so none that had this ID before has got so far.
-			c.Nodes = append(c.Nodes, Node{ID: m.Node, Kind: m.Kind, Variant: m.Variant, Moves: 2 * l.Of(c).Serial})
+			c.Nodes = append(c.Nodes, cluster.Node{ID: m.Node, Kind: m.Kind, Variant: m.Variant, Moves: 2 * l.Of(c).Serial})
 		}
 		if m.To == "" {
-			c.Nodes = slices.DeleteFunc(c.Nodes, func(n Node) bool { return n.ID == m.Node })
+			c.Nodes = slices.DeleteFunc(c.Nodes, func(n cluster.Node) bool { return n.ID == m.Node })
 			continue
 		}
 		n := c.Node(m.Node)
 		n.Moves++
-		next.resettle(c, n, &Host{Name: m.To, Address: m.Host})
+		resettle(next, c, n, &Host{Name: m.To, Address: m.Host})
 		slices.SortFunc(c.Nodes, compareNodes)
 	}
-	next.descendFrom(l)
+	descendFrom(next, l)
 	return next
 }
 
 // compareNodes gives the order of a new cell's nodes.
-func compareNodes(a, b Node) int {
-	rank := func(n Node) []int {
+func compareNodes(a, b cluster.Node) int {
+	rank := func(n cluster.Node) []int {
 		number := 0
 		_, _ = fmt.Sscan(n.ID[1:], &number) // deploy numbers every node
 		return []int{slices.Index(kinds, n.Kind), number}
@@ -214,7 +216,7 @@ func compareNodes(a, b Node) int {
 }
 
 // IsDue reports whether a node is as it was when the move was planned.
-func (m Move) IsDue(l *Layout) bool {
+func (m Move) IsDue(l *cluster.Layout) bool {
 	n := l.Cell(m.Cell).Node(m.Node)
 	if n == nil {
 		return m.From == ""
@@ -223,10 +225,10 @@ func (m Move) IsDue(l *Layout) bool {
 }
 
 // IsMade reports whether a node is where the move takes it.
-func (m Move) IsMade(l *Layout) bool {
+func (m Move) IsMade(l *cluster.Layout) bool {
 	n := l.Cell(m.Cell).Node(m.Node)
 	if n == nil {
 		return m.To == ""
 	}
-	return n.Machine == m.To && n.host() == m.Host && n.Moves > m.Generation
+	return n.Machine == m.To && n.Host() == m.Host && n.Moves > m.Generation
 }

@@ -1,4 +1,6 @@
-package cluster
+// Package planner decides where nodes run: it turns a cluster file, or the flags of "up", into a
+// layout, and finds the moves from one layout to the next. No node links it.
+package planner
 
 import (
 	"cmp"
@@ -9,6 +11,7 @@ import (
 	"time"
 
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/input"
 	"ledgerline/internal/input/settings"
 )
@@ -16,7 +19,7 @@ import (
 // Plan is the cluster file: what an operator asks for. Place turns it into a Layout.
 type Plan struct {
 	Shape
-	// ExecutorMemory is as in Cell. If it is nil, a running cell keeps what it has.
+	// ExecutorMemory is as in cluster.Cell. If it is nil, a running cell keeps what it has.
 	ExecutorMemory *input.Bytes `toml:"executor_memory"`
 	// RatedLoad is each cell's. If 0, it follows from the cores that the cell gets.
 	RatedLoad   int            `toml:"rated_load"`
@@ -64,7 +67,7 @@ func DefaultPlan() *Plan {
 func ReadPlan(path string) (*Plan, error) { return ReadPlanFor(path, nil) }
 
 // ReadPlanFor is ReadPlan with hosts and sites spelt as in the cluster's layout, which is nil if it has none yet.
-func ReadPlanFor(path string, running *Layout) (*Plan, error) {
+func ReadPlanFor(path string, running *cluster.Layout) (*Plan, error) {
 	p := DefaultPlan()
 	fields, err := settings.Read(path, p)
 	switch {
@@ -74,7 +77,7 @@ func ReadPlanFor(path string, running *Layout) (*Plan, error) {
 	case len(fields.Undecoded()) > 0:
 		err = fmt.Errorf("unknown field %s", fields.Undecoded()[0])
 	default:
-		err = p.complete(cmp.Or(running, new(Layout)))
+		err = p.complete(cmp.Or(running, new(cluster.Layout)))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("reading the cluster file %s: %w", path, err)
@@ -83,7 +86,7 @@ func ReadPlanFor(path string, running *Layout) (*Plan, error) {
 }
 
 // complete names the machines, and checks what Layout.Check cannot.
-func (p *Plan) complete(running *Layout) error {
+func (p *Plan) complete(running *cluster.Layout) error {
 	if len(p.Variants) == 0 || len(p.Hosts) == 0 {
 		return errors.New("a cluster needs variants and machines")
 	}
@@ -132,14 +135,14 @@ func (p *Plan) checkHost(h *Host) error {
 
 func nameFor(address string) string {
 	name := strings.NewReplacer(".", "-", ":", "-").Replace(strings.ToLower(address))
-	if !plainName.MatchString(name) {
+	if !cluster.IsPlainName(name) {
 		name = "host-" + name
 	}
 	return name
 }
 
 // takes reports whether the machine may run a node.
-func (h *Host) takes(cell string, n *Node) bool {
+func (h *Host) takes(cell string, n *cluster.Node) bool {
 	return !h.Drain && (len(h.Cells) == 0 || slices.Contains(h.Cells, cell)) &&
 		(len(h.Roles) == 0 || hasRole(h.Roles, string(n.Kind)) || hasRole(h.Roles, n.Variant))
 }

@@ -1,4 +1,4 @@
-package cluster
+package planner
 
 import (
 	cryptorand "crypto/rand"
@@ -8,6 +8,7 @@ import (
 
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
+	"ledgerline/internal/daemon/cluster"
 	"ledgerline/meta"
 )
 
@@ -25,24 +26,24 @@ const maxOfAKind = 256
 
 // Local lays a cluster out on one machine. It still needs its cells' settings,
 // and ChoosePorts.
-func Local(shape Shape) (*Layout, error) {
-	return unplaced(shape.namedAsIn(nil), func(int) int { return minMonitors })
+func Local(shape Shape) (*cluster.Layout, error) {
+	return unplaced(shape.namedAsIn(nil), func(int) int { return cluster.MinMonitors })
 }
 
 // unplaced makes a layout of one machine, with so many monitors in each cell, by its index.
-func unplaced(shape Shape, monitorsOf func(cell int) int) (*Layout, error) {
+func unplaced(shape Shape, monitorsOf func(cell int) int) (*cluster.Layout, error) {
 	if len(shape.Variants) == 0 {
 		return nil, errors.New("a cell needs variants")
 	}
 	if shape.Cells > meta.MaxCells || max(shape.Gateways, shape.Standbys) > maxOfAKind {
 		return nil, fmt.Errorf("a cluster has at most %d cells, each with at most %d gateways and as many standbys", meta.MaxCells, maxOfAKind)
 	}
-	machine := Machine{Name: "local", Warden: "w1"}
-	l := &Layout{Version: Versions.Oldest, Secret: cryptorand.Text(), Machines: []Machine{machine}}
+	machine := cluster.Machine{Name: "local", Warden: "w1"}
+	l := &cluster.Layout{Version: cluster.Versions.Oldest, Secret: cryptorand.Text(), Machines: []cluster.Machine{machine}}
 	for i := range shape.Cells {
-		c := Cell{Name: cellName(i)}
+		c := cluster.Cell{Name: cellName(i)}
 		add := func(kind node.Kind, index int, variant string) {
-			c.Nodes = append(c.Nodes, Node{ID: fmt.Sprintf("%c%d", kind[0], index+1), Kind: kind, Variant: variant, Machine: machine.Name})
+			c.Nodes = append(c.Nodes, cluster.Node{ID: fmt.Sprintf("%c%d", kind[0], index+1), Kind: kind, Variant: variant, Machine: machine.Name})
 		}
 		for i := range monitorsOf(i) {
 			add(node.Monitor, i, "")
@@ -62,7 +63,7 @@ func cellName(index int) string { return fmt.Sprint("cell-", index) }
 
 // Grow adds cells like the first to a local layout, until it has so many. It
 // then needs ChoosePorts.
-func (l *Layout) Grow(cells int) {
+func Grow(l *cluster.Layout, cells int) {
 	for len(l.Cells) < cells {
 		c := l.Cells[0]
 		c.Name, c.Nodes, c.Imported = cellName(len(l.Cells)), slices.Clone(c.Nodes), false

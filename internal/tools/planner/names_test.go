@@ -1,9 +1,11 @@
-package cluster
+package planner
 
 import (
 	"slices"
 	"strings"
 	"testing"
+
+	"ledgerline/internal/daemon/cluster"
 )
 
 var (
@@ -12,7 +14,7 @@ var (
 	mixedNames   = []string{"pebble", "btree", "isam", "badger"}
 )
 
-func expectNames(t *testing.T, l *Layout, want []string) {
+func expectNames(t *testing.T, l *cluster.Layout, want []string) {
 	t.Helper()
 	for _, c := range l.Cells {
 		for i, e := range c.Describe().Executors {
@@ -57,12 +59,12 @@ func TestARoleMayHaveEitherName(t *testing.T) {
 		for _, role := range []string{"pebble", "lsm"} {
 			p := planOf(4, 0, 1)
 			p.Variants, p.Hosts[3].Roles = variants, []string{role}
-			if err := p.complete(new(Layout)); err != nil {
+			if err := p.complete(new(cluster.Layout)); err != nil {
 				t.Fatal(err)
 			}
 			l, _ := arrive(t, p, nil)
-			nodes := l.nodesOn("host3")
-			if len(nodes) == 0 || slices.ContainsFunc(nodes, func(n *Node) bool { return n.Variant != "lsm" }) {
+			nodes := l.NodesOn("host3")
+			if len(nodes) == 0 || slices.ContainsFunc(nodes, func(n *cluster.Node) bool { return n.Variant != "lsm" }) {
 				t.Errorf("with the variants %v, the role %s got the nodes %v", variants, role, nodes)
 			}
 		}
@@ -79,7 +81,7 @@ func TestTwoNamesOfOneVariantAreNotTwoVariants(t *testing.T) {
 	for i, former := range formerNames {
 		l, _ := arrive(t, planOf(3, 0, 1), nil)
 		nodes := l.Cells[0].Nodes
-		nodes[slices.IndexFunc(nodes, func(n Node) bool { return n.Variant == currentNames[i] })].Variant = former
+		nodes[slices.IndexFunc(nodes, func(n cluster.Node) bool { return n.Variant == currentNames[i] })].Variant = former
 		err := l.Check()
 		if err == nil || !strings.Contains(err.Error(), former+" and "+currentNames[i]+" are one variant") {
 			t.Errorf("a layout with %s gave %v", former, err)

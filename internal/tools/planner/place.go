@@ -1,17 +1,17 @@
-package cluster
+package planner
 
 import (
 	"cmp"
 	"errors"
 	"fmt"
 	"net"
-	"net/netip"
 	"slices"
 	"strconv"
 	"time"
 
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
+	"ledgerline/internal/daemon/cluster"
 )
 
 // weights are the shares of a machine that nodes take, as Place reckons them.
@@ -20,7 +20,7 @@ var weights = map[node.Kind]int{node.Monitor: 2, node.Gateway: 3, node.Executor:
 // placer chooses machines and ports for a layout's nodes.
 type placer struct {
 	*Plan
-	layout *Layout
+	layout *cluster.Layout
 	sites  []string
 	moves  []Move
 	// keepsMonitorsApart holds even if the plan has only one machine for them.
@@ -29,7 +29,7 @@ type placer struct {
 
 // Place lays the plan out. If a layout is running, it returns the next one on
 // the way from there, and the moves that this takes: none once it has arrived.
-func (p *Plan) Place(running *Layout) (*Layout, []Move, error) {
+func (p *Plan) Place(running *cluster.Layout) (*cluster.Layout, []Move, error) {
 	pl, err := p.newPlacer(running)
 	if err == nil && running != nil {
 		err = pl.resume(running)
@@ -47,8 +47,8 @@ func (p *Plan) Place(running *Layout) (*Layout, []Move, error) {
 	}
 	if running != nil {
 		pl.polish(pl.layout.Cells[len(running.Cells):])
-		pl.layout.descendFrom(running)
-		pl.layout.claimAdded(running)
+		descendFrom(pl.layout, running)
+		claimAdded(pl.layout, running)
 	} else {
 		pl.polish(pl.layout.Cells)
 	}
@@ -56,7 +56,7 @@ func (p *Plan) Place(running *Layout) (*Layout, []Move, error) {
 }
 
 // newPlacer begins a layout whose nodes have no machines.
-func (p *Plan) newPlacer(running *Layout) (*placer, error) {
+func (p *Plan) newPlacer(running *cluster.Layout) (*placer, error) {
 	named := *p
 	named.Shape = p.namedAsIn(running)
 	layout, err := unplaced(named.Shape, func(cell int) int {
@@ -72,7 +72,7 @@ func (p *Plan) newPlacer(running *Layout) (*placer, error) {
 	layout.Machines, layout.FirstPort = nil, p.FirstPort
 	cores := 0
 	for i, h := range p.Hosts {
-		layout.Machines = append(layout.Machines, Machine{Name: h.Name, Site: h.Site, Host: h.Address, Warden: fmt.Sprint("w", i+1)})
+		layout.Machines = append(layout.Machines, cluster.Machine{Name: h.Name, Site: h.Site, Host: h.Address, Warden: fmt.Sprint("w", i+1)})
 		if cores += h.Cores * count(!h.Drain); !slices.Contains(pl.sites, h.Site) {
 			pl.sites = append(pl.sites, h.Site)
 		}
@@ -98,13 +98,13 @@ func (p *Plan) monitorsFor(cell string) int {
 	machines := 0
 	machinesIn := map[string]int{}
 	for _, h := range p.Hosts {
-		if h.takes(cell, &Node{Kind: node.Monitor}) {
+		if h.takes(cell, &cluster.Node{Kind: node.Monitor}) {
 			machines++
 			machinesIn[h.Site]++
 		}
 	}
-	most := min(max(machines, minMonitors), maxMonitors)
-	for monitors := most; monitors >= minMonitors; monitors-- {
+	most := min(max(machines, cluster.MinMonitors), cluster.MaxMonitors)
+	for monitors := most; monitors >= cluster.MinMonitors; monitors-- {
 		room := 0
 		for _, inSite := range machinesIn {
 			room += min(inSite, minority(monitors))
@@ -118,11 +118,11 @@ func (p *Plan) monitorsFor(cell string) int {
 
 // checkMonitorsCanPart refuses a cell on several machines unless each of its monitors can have one to itself.
 // It goes by the plan, since a cell that grows from one machine takes some steps to get there.
-func (p *Plan) checkMonitorsCanPart(c *Cell) error {
+func (p *Plan) checkMonitorsCanPart(c *cluster.Cell) error {
 	machines, forMonitors := 0, 0
 	for _, h := range p.Hosts {
-		machines += count(slices.ContainsFunc(c.Nodes, func(n Node) bool { return h.takes(c.Name, &n) }))
-		forMonitors += count(h.takes(c.Name, &Node{Kind: node.Monitor}))
+		machines += count(slices.ContainsFunc(c.Nodes, func(n cluster.Node) bool { return h.takes(c.Name, &n) }))
+		forMonitors += count(h.takes(c.Name, &cluster.Node{Kind: node.Monitor}))
 	}
 	monitors := len(c.Describe().Monitors)
 	if machines > 1 && forMonitors < monitors {
@@ -136,7 +136,7 @@ func (p *Plan) checkMonitorsCanPart(c *Cell) error {
 func minority(monitors int) int { return (monitors - 1) / 2 }
 
 // deal places the nodes that have no machine, each where it is best given those before it.
-func (p *placer) deal(c *Cell) error {
+func (p *placer) deal(c *cluster.Cell) error {
 	for i := range c.Nodes {
 		n := &c.Nodes[i]
 		if n.Machine != "" {
@@ -146,13 +146,13 @@ func (p *placer) deal(c *Cell) error {
 		if h == nil {
 			return fmt.Errorf("no machine may run %s of %s", n.ID, c.Name)
 		}
-		p.layout.settle(n, h)
+		settle(p.layout, n, h)
 	}
 	return nil
 }
 
 // polish makes at once the moves that later steps would, in cells that have yet to start.
-func (p *placer) polish(cells []Cell) {
+func (p *placer) polish(cells []cluster.Cell) {
 	moves := p.moves
 	for range maxPolishes {
 		p.moves = nil
@@ -174,7 +174,7 @@ func (p *placer) polish(cells []Cell) {
 const maxPolishes = 100
 
 // best returns the machine that suits a node most, or nil if none may run it.
-func (p *placer) best(c *Cell, n *Node) (best *Host) {
+func (p *placer) best(c *cluster.Cell, n *cluster.Node) (best *Host) {
 	var least []int
 	for i := range p.Hosts {
 		if h := &p.Hosts[i]; h.takes(c.Name, n) && !h.off && !p.joinsMonitors(c, n, h) {
@@ -187,8 +187,8 @@ func (p *placer) best(c *Cell, n *Node) (best *Host) {
 }
 
 // joinsMonitors reports whether n on h would be a second monitor there, in a cell that has other machines.
-func (p *placer) joinsMonitors(c *Cell, n *Node, h *Host) bool {
-	isOther := func(other Node) bool {
+func (p *placer) joinsMonitors(c *cluster.Cell, n *cluster.Node, h *Host) bool {
+	isOther := func(other cluster.Node) bool {
 		return other.Kind == node.Monitor && other.ID != n.ID && other.Machine == h.Name
 	}
 	if n.Kind != node.Monitor || !slices.ContainsFunc(c.Nodes, isOther) {
@@ -199,7 +199,7 @@ func (p *placer) joinsMonitors(c *Cell, n *Node, h *Host) bool {
 
 // risk is what the cell would stand to lose with n on h, the gravest first.
 // A node's twins are the others of its kind and variant.
-func (p *placer) risk(c *Cell, n *Node, h *Host) []int {
+func (p *placer) risk(c *cluster.Cell, n *cluster.Node, h *Host) []int {
 	var twinsHere, twinsElsewhere, twinsInSite, rivalsHere int
 	for _, other := range c.Nodes {
 		twin := other.Variant == n.Variant
@@ -213,7 +213,7 @@ func (p *placer) risk(c *Cell, n *Node, h *Host) []int {
 		case here:
 			rivalsHere++
 		}
-		if twin && p.layout.siteOf(other.Machine) == h.Site {
+		if twin && siteOf(p.layout, other.Machine) == h.Site {
 			twinsInSite++
 		}
 	}
@@ -225,7 +225,7 @@ func (p *placer) risk(c *Cell, n *Node, h *Host) []int {
 
 // crowds reports whether, with n on h, its variant and two others would have
 // only two machines between them. If those three were seated, two would share.
-func crowds(c *Cell, n *Node, h *Host) bool {
+func crowds(c *cluster.Cell, n *cluster.Node, h *Host) bool {
 	if n.Kind != node.Executor {
 		return false
 	}
@@ -256,7 +256,7 @@ func distinct(lists ...[]string) int {
 }
 
 // burden decides among machines of equal risk.
-func (p *placer) burden(c *Cell, n *Node, h *Host) []int {
+func (p *placer) burden(c *cluster.Cell, n *cluster.Node, h *Host) []int {
 	// Each variant walks the sites in turn from a site of its own, or else the
 	// last variant might find room in one site only.
 	turn := max(slices.Index(p.Variants, n.Variant), 0)
@@ -269,9 +269,9 @@ func (p *placer) burden(c *Cell, n *Node, h *Host) []int {
 }
 
 // load is the weight on a thousand of a machine's cores, with n among its nodes.
-func (p *placer) load(n *Node, h *Host) int {
+func (p *placer) load(n *cluster.Node, h *Host) int {
 	load := weights[n.Kind]
-	for _, other := range p.layout.nodesOn(h.Name) {
+	for _, other := range p.layout.NodesOn(h.Name) {
 		load += weights[other.Kind] * count(other != n)
 	}
 	return 1000 * load / h.Cores
@@ -284,59 +284,41 @@ func count(is bool) int {
 	return 0
 }
 
-// portsPerNode is one each for links, metrics and clients.
-const portsPerNode = 3
-
 // freePort returns the lowest that a node can have on a machine. It tries every stride-th set of ports, from the first-th.
-func (l *Layout) freePort(n *Node, h *Host, first, stride int) int {
-	port := l.FirstPort + first*portsPerNode
-	for port == l.FirstPort+wardenPortOffset || slices.ContainsFunc(l.nodesOn(h.Name), func(other *Node) bool { return other != n && portOf(other.Links) == port }) {
-		port += stride * portsPerNode
+func freePort(l *cluster.Layout, n *cluster.Node, h *Host, first, stride int) int {
+	port := l.FirstPort + first*cluster.PortsPerNode
+	for port == l.FirstPort+cluster.WardenPortOffset || slices.ContainsFunc(l.NodesOn(h.Name), func(other *cluster.Node) bool { return other != n && cluster.PortOf(other.Links) == port }) {
+		port += stride * cluster.PortsPerNode
 	}
 	return port
 }
 
 // settle puts a node on a machine, at the lowest ports that are free there.
-func (l *Layout) settle(n *Node, h *Host) {
+func settle(l *cluster.Layout, n *cluster.Node, h *Host) {
 	n.Machine = h.Name
-	n.listenAt(h.Address, l.freePort(n, h, 0, 1))
+	listenAt(n, h.Address, freePort(l, n, h, 0, 1))
 }
 
 // resettle is settle for a node of a running cell. Another cell may be about to commit a move that
 // this layout lacks, so the ports are dealt to the cells in turn, and each takes its own while they last.
-func (l *Layout) resettle(c *Cell, n *Node, h *Host) {
-	l.settle(n, h)
-	turn := slices.IndexFunc(l.Cells, func(other Cell) bool { return other.Name == c.Name })
-	own := l.freePort(n, h, turn, len(l.Cells))
-	if own < l.FirstPort+wardenPortOffset {
-		n.listenAt(h.Address, own)
+func resettle(l *cluster.Layout, c *cluster.Cell, n *cluster.Node, h *Host) {
+	settle(l, n, h)
+	turn := slices.IndexFunc(l.Cells, func(other cluster.Cell) bool { return other.Name == c.Name })
+	own := freePort(l, n, h, turn, len(l.Cells))
+	if own < l.FirstPort+cluster.WardenPortOffset {
+		listenAt(n, h.Address, own)
 	}
 }
 
 // isDisplaced reports whether a node of an earlier cell has the same ports.
-func (l *Layout) isDisplaced(n *Node) bool {
-	here := l.nodesOn(n.Machine)
-	return slices.ContainsFunc(here[:slices.Index(here, n)], func(other *Node) bool { return other.Links == n.Links })
+func isDisplaced(l *cluster.Layout, n *cluster.Node) bool {
+	here := l.NodesOn(n.Machine)
+	return slices.ContainsFunc(here[:slices.Index(here, n)], func(other *cluster.Node) bool { return other.Links == n.Links })
 }
 
-// maxNodesPerMachine bounds the ports that LinkPorts foresees.
-const maxNodesPerMachine = 128
-
-// LinkPorts returns the ports at which a cell's nodes listen for links, and
-// those at which they may after a move. None is one for metrics or clients.
-func (l *Layout) LinkPorts(c *Cell) (ports []uint16) {
-	for _, n := range c.Nodes {
-		ports = append(ports, uint16(portOf(n.Links)))
-	}
-	for i := 0; l.FirstPort != 0 && i < maxNodesPerMachine; i++ {
-		ports = append(ports, uint16(l.FirstPort+i*portsPerNode))
-	}
-	return ports
-}
-
-func (n *Node) listenAt(host string, port int) {
+func listenAt(n *cluster.Node, host string, port int) {
 	at := func(host string, offset int) string { return net.JoinHostPort(host, strconv.Itoa(port+offset)) }
-	if n.Links, n.Metrics = at(host, 0), at("127.0.0.1", 1); isLoopback(host) {
+	if n.Links, n.Metrics = at(host, 0), at("127.0.0.1", 1); cluster.IsLoopback(host) {
 		n.Metrics = at(host, 1)
 	}
 	if n.Kind == node.Gateway {
@@ -344,39 +326,7 @@ func (n *Node) listenAt(host string, port int) {
 	}
 }
 
-// Binding returns where to listen in order to be reached at an address. A
-// machine may not know the name that others call it by, so that is every
-// interface, unless the address is on loopback.
-func Binding(address string) string {
-	if host, port, err := net.SplitHostPort(address); err == nil && !isLoopback(host) {
-		return ":" + port
-	}
-	return address
-}
-
-func isLoopback(host string) bool {
-	ip, err := netip.ParseAddr(host)
-	return err == nil && ip.IsLoopback()
-}
-
-func portOf(address string) int {
-	_, text, _ := net.SplitHostPort(address)
-	port, _ := strconv.Atoi(text)
-	return port
-}
-
-func (l *Layout) nodesOn(machine string) (nodes []*Node) {
-	for _, c := range l.Cells {
-		for i := range c.Nodes {
-			if c.Nodes[i].Machine == machine {
-				nodes = append(nodes, &c.Nodes[i])
-			}
-		}
-	}
-	return nodes
-}
-
-func (l *Layout) siteOf(machine string) string {
+func siteOf(l *cluster.Layout, machine string) string {
 	m, _ := l.Machine(machine)
 	return m.Site
 }
