@@ -1,7 +1,6 @@
 package client
 
 import (
-	"io"
 	"math"
 	"syscall"
 
@@ -15,21 +14,11 @@ func writeAtOnce(fd uintptr, p []byte) int {
 }
 
 // Read does what its connection's would, without waking the runtime's monitor thread.
-func (s *socket) Read(p []byte) (n int, err error) {
+func (s *socket) Read(p []byte) (int, error) {
 	if s.raw == nil {
 		return s.Conn.Read(p)
 	}
-	closed := s.raw.Read(func(fd uintptr) bool {
-		n, err = nonblock.Read(int(fd), p)
-		return err != syscall.EAGAIN
-	})
-	switch {
-	case closed != nil:
-		return 0, closed
-	case n == 0 && err == nil && len(p) > 0:
-		return 0, io.EOF
-	}
-	return n, err
+	return nonblock.ReadConn(s.raw, p)
 }
 
 func mostOpenFiles() uint64 {

@@ -50,11 +50,6 @@ All together, in three alternating runs of `ingest` at 4,000 a second on 2 milli
 **The gateways gained nothing that shows at that rate**, where a message holds a request or two. Nothing was run at the rated load. From the profile, they should save about a tenth there, which is far from the aim.
 The rest is paid by the message and not by the request, so it falls only with fewer messages.
 
-## Taken out again, for want of room
-
-The shared replies and the sockets without closures cost 185 lines of trusted code, which took it past its limit. They were the part that could be left out alone, and commit 90ac7525 has them.
-The runs of a whole cell above include them. Without them the gateways should save only a few percent at the rated load.
-
 ## Not built
 
 - **Reusing the memory of replies.** Recipients may keep a reply, and a test build may delay a message, so nobody knows when it is free. Sharing equal bytes saves two copies of the three, and needs no such knowledge.

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"errors"
-	"io"
 	"net"
 	"os"
 	"sync"
@@ -81,23 +80,15 @@ func (s *socket) Read(p []byte) (n int, err error) {
 	} else if s.readable <= 0 {
 		return 0, os.ErrDeadlineExceeded
 	}
-	err = s.control(func(fd int) (err error) {
-		n, err = nonblock.Read(fd, p)
-		return err
-	})
+	n, err = nonblock.ReadAtOnce(s.raw, p)
 	s.taken += n
 	if s.readable -= n; n < len(p) {
 		s.readable = 0 // asking again would only cost a system call
 	}
-	switch {
-	case err == unix.EAGAIN, err == unix.EINTR:
+	if err == unix.EAGAIN || err == unix.EINTR {
 		return 0, os.ErrDeadlineExceeded
-	case err != nil:
-		return 0, err
-	case n == 0:
-		return 0, io.EOF
 	}
-	return n, nil
+	return n, err
 }
 
 func (s *socket) Write(p []byte) (int, error) {
@@ -122,12 +113,7 @@ func (s *socket) Write(p []byte) (int, error) {
 // writeThrough stops the reading for as long as the client does not read. gRPC
 // would go on taking calls, and queue their headers and refusals, which no account sees.
 func (s *socket) writeThrough(p []byte) (int, error) {
-	var written int
-	_ = s.control(func(fd int) error { // the write below will meet the error again
-		n, err := nonblock.Write(fd, p)
-		written = n
-		return err
-	})
+	written, _ := nonblock.WriteAtOnce(s.raw, p) // the write below will meet the error again
 	if written == len(p) {
 		return written, nil
 	}
@@ -149,11 +135,7 @@ func (s *socket) flushAtOnce() bool {
 	if s.held == nil {
 		return true
 	}
-	var n int
-	_ = s.control(func(fd int) (err error) { // flush will meet the error again
-		n, err = nonblock.Write(fd, *s.held)
-		return err
-	})
+	n, _ := nonblock.WriteAtOnce(s.raw, *s.held) // flush will meet the error again
 	if rest := (*s.held)[n:]; len(rest) > 0 {
 		*s.held = (*s.held)[:copy(*s.held, rest)]
 		return false

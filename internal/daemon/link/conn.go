@@ -258,7 +258,7 @@ func (c *conn) keepReading() error {
 			return err
 		}
 		c.meters.receivedBytes.Add(float64(len(frame)))
-		next, err := c.protocol.decode(frame, c.peer, c.mesh.self.Kind)
+		next, err := c.protocol.decode(frame, c.peer, c.mesh.self.Kind, &c.mesh.recent)
 		if err != nil {
 			return err
 		}

@@ -81,16 +81,25 @@ func (r *frameReader) next() ([]byte, error) {
 	return frame[:size], err
 }
 
+var unmarshaling = proto.UnmarshalOptions{DiscardUnknown: true}
+
 // decode returns a message that has passed node.Admit and shares no memory with the frame.
-func decode(frame []byte, from *node.Peer, to node.Kind) (_ queued, err error) {
+func decode(frame []byte, from *node.Peer, to node.Kind, recent *recentReplies) (_ queued, err error) {
 	var parts int
 	if from.Kind == node.Executor {
 		if parts, err = screen(frame); err != nil {
 			return queued{}, err
 		}
 	}
-	m := new(wire.Message)
-	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(frame, m); err != nil {
+	var m *wire.Message
+	if from.Kind == node.Executor && to == node.Gateway {
+		m = recent.decode(frame)
+	}
+	if m == nil {
+		m = new(wire.Message)
+		err = unmarshaling.Unmarshal(frame, m)
+	}
+	if err != nil {
 		return queued{}, err
 	}
 	return queued{m, int64(len(frame) + (1+parts)*structBytes)}, node.Admit(from, to, m)

@@ -28,9 +28,10 @@ func FuzzFrames(f *testing.F) {
 
 	f.Fuzz(func(t *testing.T, route byte, stream []byte) {
 		from, to := &node.Peer{ID: "e1", Kind: kinds[route/4%4], Key: credulous{}}, kinds[route%4]
+		recent := new(recentReplies)
 		reader := frameReader{from: bytes.NewReader(stream)}
 		for frame, err := reader.next(); err == nil; frame, err = reader.next() {
-			got, err := decode(frame, from, to)
+			got, err := decode(frame, from, to, recent)
 			if err != nil {
 				return
 			}
@@ -38,7 +39,7 @@ func FuzzFrames(f *testing.F) {
 			if clear(frame); !proto.Equal(got.message, before) {
 				t.Fatalf("%v shares memory with its frame", before)
 			}
-			again, err := decode(must(appendFrame(nil, before))[headerBytes:], from, to)
+			again, err := decode(must(appendFrame(nil, before))[headerBytes:], from, to, recent)
 			if err != nil || !proto.Equal(again.message, before) {
 				t.Fatalf("%v was admitted once, and then became %v: %v", before, again.message, err)
 			}

@@ -266,7 +266,7 @@ func FuzzDecode(f *testing.F) {
 	f.Add(must(appendFrame(nil, replies(1, 10)))[headerBytes:])
 	f.Add(field(31, field(1, field(6, make([]byte, 32)))))
 	f.Fuzz(func(t *testing.T, frame []byte) {
-		got, err := decode(frame, &node.Peer{ID: "e1", Kind: node.Executor}, node.Monitor)
+		got, err := decode(frame, &node.Peer{ID: "e1", Kind: node.Executor}, node.Monitor, nil)
 		if err == nil && (got.message.Body == nil || got.bytes < int64(len(frame))) {
 			t.Errorf("admitted %v at a charge of %d", got.message, got.bytes)
 		}

@@ -60,6 +60,7 @@ type Mesh struct {
 	beginDialing func(*peer)
 	// deliver is what DeliverBy was given, or nil.
 	deliver atomic.Pointer[func()]
+	recent  recentReplies
 
 	// holding is set between Hold and Release, and held has the connections that were sent something meanwhile.
 	holding bool

@@ -19,7 +19,7 @@ type Version uint16
 type protocol struct {
 	version     Version
 	appendFrame func(dst []byte, m *wire.Message) ([]byte, error)
-	decode      func(frame []byte, from *node.Peer, to node.Kind) (queued, error)
+	decode      func(frame []byte, from *node.Peer, to node.Kind, recent *recentReplies) (queued, error)
 }
 
 // protocols are the last release's and this one's, oldest first and without a gap. Each release

@@ -3,7 +3,6 @@ package link
 import (
 	"bufio"
 	"errors"
-	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -93,17 +92,8 @@ func (s *socket) readKernel(p []byte) (n int, err error) {
 		return s.Conn.Read(p)
 	}
 	s.beforeRead(s.more)
-	closed := s.raw.Read(func(fd uintptr) bool {
-		n, err = nonblock.Read(int(fd), p)
-		return err != syscall.EAGAIN
-	})
+	n, err = nonblock.ReadConn(s.raw, p)
 	s.more = n == len(p)
-	switch {
-	case closed != nil:
-		return 0, closed
-	case n == 0 && err == nil:
-		return 0, io.EOF
-	}
 	return n, err
 }
 
@@ -122,11 +112,11 @@ func (s *socket) Write(p []byte) (int, error) {
 }
 
 // offer gives the kernel as much as it takes, and fails with EAGAIN if that is not all.
-func (s *socket) offer(fd uintptr) error {
+func (s *socket) offer(write func([]byte) (int, error)) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for s.taken < len(s.unsent) {
-		n, err := nonblock.Write(int(fd), s.unsent[s.taken:])
+		n, err := write(s.unsent[s.taken:])
 		if err != nil {
 			return err
 		}
@@ -138,15 +128,14 @@ func (s *socket) offer(fd uintptr) error {
 }
 
 // flushAtOnce reports whether the kernel took everything without a wait. After an error, flush meets one too.
-func (s *socket) flushAtOnce() (all bool) {
-	_ = s.raw.Control(func(fd uintptr) { all = s.offer(fd) == nil })
-	return all
+func (s *socket) flushAtOnce() bool {
+	return s.offer(func(p []byte) (int, error) { return nonblock.WriteAtOnce(s.raw, p) }) == nil
 }
 
 // flush waits until the kernel has taken everything.
 func (s *socket) flush() (err error) {
 	closed := s.raw.Write(func(fd uintptr) bool {
-		err = s.offer(fd)
+		err = s.offer(func(p []byte) (int, error) { return nonblock.Write(int(fd), p) })
 		return err != syscall.EAGAIN
 	})
 	if closed != nil {
