@@ -19,5 +19,8 @@ With zstd that would take about the same processor time in all, and leave 80 to 
 
 A warden reads the log of an executor that may lie, so a record may grow at most sixteenfold. One that would is stored as it is. The new format is masked too, which keeps the formats in one line.
 
+We first forgot that a warden of 0.6.0 may outlive the switch. It would have read nothing in such a log, and so lost its guard for a store that is ahead of the monitors. Kept checkpoints now keep the old format until their warden says that it reads the new.
+The simulator's oracle had searched journals for a round's hash, and failed every seed once they were masked.
+
 **Measured** on 32 cores, with `leases` as in [the beat](a-slower-beat.md), three times each. The devices took 1,609, 1,675 and 1,671 bytes an operation before, and 1,177, 1,273 and 1,273 after.
 The nodes took 13.3 and 13.5 cores before, and 13.9 and 13.7 after, in the two passes that the host left alone. The slower beat then brought the bytes to 1,170, since each sync rewrites a page.

@@ -37,6 +37,8 @@ var leader = nodetest.Peer("m1", node.Monitor)
 // cell is real store managers under a leader that the test plays. It fails the test
 // whenever an honest store manager says that it is whole and holds another state than the cell's.
 type cell struct {
+	// rules are those of the next certificates, if they are not the oldest.
+	rules     meta.Rules
 	t         *testing.T
 	random    *rand.Rand
 	executors []*executor
@@ -149,7 +151,7 @@ func (c *cell) cut(changes record.Batch, audit *wire.Audit) {
 	}
 	digest := sha256.Sum256(changes)
 	c.certificates = append(c.certificates, &wire.Certificate{
-		Rules: uint32(meta.OldestRules), Number: number, Chain: chainAt(number), Digest: digest[:], Size: uint64(len(changes)), Audit: audit,
+		Rules: uint32(max(c.rules, meta.OldestRules)), Number: number, Chain: chainAt(number), Digest: digest[:], Size: uint64(len(changes)), Audit: audit,
 	})
 	var state record.Batch
 	for change := range record.Merge(c.states[number-1], changes).All() {

@@ -141,9 +141,6 @@ func (s *checkpointLog) putChanges(number uint64, changes record.Batch) (err err
 
 func (s *checkpointLog) putCertificate(c *wire.Certificate) error {
 	body, err := proto.Marshal(c)
-	if err == nil {
-		err = s.log.Follow(wire.RulesOf(c))
-	}
 	if err != nil {
 		return err
 	}

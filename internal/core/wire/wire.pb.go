@@ -7543,6 +7543,8 @@ type Process struct {
 	Release string `protobuf:"bytes,80,opt,name=release,proto3" json:"release,omitempty"`
 	// The newest rules that both its running program, if any, and its installed one have. 0 is none.
 	NewestRules uint32 `protobuf:"varint,81,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"`
+	// The newest wal.Format that its warden reads, or 0 from a warden of 0.6.0.
+	LogFormat uint32 `protobuf:"varint,83,opt,name=log_format,json=logFormat,proto3" json:"log_format,omitempty"`
 	// Why its installed program cannot be started, although nothing is damaged.
 	Unfit string `protobuf:"bytes,82,opt,name=unfit,proto3" json:"unfit,omitempty"`
 	// An executor's or a monitor's disk has no more than its reserve left, or no more than half of that.
@@ -7717,6 +7719,13 @@ func (x *Process) GetRelease() string {
 func (x *Process) GetNewestRules() uint32 {
 	if x != nil {
 		return x.NewestRules
+	}
+	return 0
+}
+
+func (x *Process) GetLogFormat() uint32 {
+	if x != nil {
+		return x.LogFormat
 	}
 	return 0
 }
@@ -9578,7 +9587,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x06millis\x18\x03 \x01(\x04R\x06millis\"H\n" +
 	"\x05Reach\x12\x1c\n" +
 	"\tcertified\x18\x01 \x01(\x04R\tcertified\x12!\n" +
-	"\frecovered_at\x18\x02 \x01(\x04R\vrecoveredAt\"\x81\x06\n" +
+	"\frecovered_at\x18\x02 \x01(\x04R\vrecoveredAt\"\xa0\x06\n" +
 	"\aProcess\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12\x10\n" +
@@ -9602,7 +9611,9 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\tset_aside\x18F \x01(\tR\bsetAside\x12\x18\n" +
 	"\awaiting\x18G \x01(\tR\awaiting\x12\x18\n" +
 	"\arelease\x18P \x01(\tR\arelease\x12!\n" +
-	"\fnewest_rules\x18Q \x01(\rR\vnewestRules\x12\x14\n" +
+	"\fnewest_rules\x18Q \x01(\rR\vnewestRules\x12\x1d\n" +
+	"\n" +
+	"log_format\x18S \x01(\rR\tlogFormat\x12\x14\n" +
 	"\x05unfit\x18R \x01(\tR\x05unfit\x12%\n" +
 	"\x0eshort_of_space\x18\xef\x04 \x01(\bR\fshortOfSpace\x12 \n" +
 	"\vnearly_full\x18\xf0\x04 \x01(\bR\n" +

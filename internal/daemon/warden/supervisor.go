@@ -11,6 +11,7 @@ import (
 
 	"ledgerline/internal/core/layout"
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wal"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/confine"
@@ -146,6 +147,7 @@ func (sv *supervisor) describe() *wire.Process {
 		KeepBytes: cmp.Or(s.keepBytes, new(uint64(maxKeepBytes))),
 		KeySeries: series.Newest, OldestSeries: series.Oldest, FoundingUnnoted: sv.group.founding.unnoted(),
 		Release: s.build.program.stamp.Name, NewestRules: uint32(s.attestedRules()), Unfit: s.versions.unfit(),
+		LogFormat: wal.Format,
 	}
 }
 
