@@ -63,6 +63,7 @@ type cell struct {
 	// dialTime is how long the first link took to make.
 	dialTime time.Duration
 	choice
+	service   serviceClock
 	bypass    bypass
 	calls     map[uint64]*call
 	callBytes int
@@ -107,6 +108,11 @@ type call struct {
 	withdrawn *meta.Request
 	// inquiresAbout is the request that was given up, if the call is a probe for its handle (lateopen.go).
 	inquiresAbout *meta.Request
+
+	// group, unless 0, is shared by the calls that were begun during one DoTogether.
+	group uint64
+	// serviceAtStart is startedAt by the cell's service clock.
+	serviceAtStart time.Duration
 
 	startedAt, sentAt, retryAt time.Duration
 	link                       *link
@@ -184,8 +190,9 @@ func (c *cell) add(router router, session *cellSession, r *meta.Request, done fu
 	*k = call{
 		tag: c.newest, op: r.Op, needs: r.Needs(), request: k.request[:0], done: done, session: session, slot: noSlot,
 		repeatable: r.Session != 0 || !r.Op.ChangesTree(), concurrent: mayRunTwiceAtOnce(r),
-		router: router, startedAt: now(),
+		router: router, startedAt: now(), group: c.client.group.Load(),
 	}
+	k.serviceAtStart = c.service.read(k.startedAt)
 	c.calls[k.tag] = k
 	ready := true
 	if session != nil {

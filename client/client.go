@@ -65,6 +65,9 @@ type Client struct {
 	reporting sync.Mutex
 	// pairing is held, before a cell's lock, to fill a frame, and to queue two calls that must share one.
 	pairing sync.Mutex
+	// group is not 0 while such calls are being queued. Pairing guards groups, which counts those times.
+	group  atomic.Uint64
+	groups uint64
 	// gathering is set between Gather and Flush.
 	gathering atomic.Bool
 	// cache is nil until it is asked for. Its lock comes after reporting, and before a cell's.

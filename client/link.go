@@ -41,6 +41,8 @@ type link struct {
 	// givenUp counts the replies that it still owes to calls which waited all their patience for their first.
 	givenUp int
 	intake  intake
+	// group is that of the latest call sent that had one.
+	group uint64
 	// refusingUntil is calmAfter past its last meta.Overloaded.
 	refusingUntil time.Duration
 	// framedAt is when calls were last sent, and heardAt when a frame last came.
@@ -143,7 +145,10 @@ func (c *cell) takeReplies(l *link, items []byte) {
 		}
 		items = rest
 		code := meta.Code(reply[0])
-		l.intake.count(code, at)
+		l.intake.count(at)
+		if isFromCell(code) {
+			c.service.noteAnswer(at)
+		}
 		l.asked = l.asked && !isFromCell(code)
 		// Each frame's items are freshly allocated, and nothing changes them.
 		text := unsafe.String(&reply[0], len(reply))

@@ -33,6 +33,8 @@ func (b *Bulk) together(ctx context.Context, start func(*meta.Request, func(*met
 		var answered sync.WaitGroup
 		answered.Add(len(requests))
 		b.client.pairing.Lock()
+		b.client.groups++
+		b.client.group.Store(b.client.groups)
 		for i, request := range requests {
 			start(request, func(reply *meta.Reply, err error) {
 				outcomes[i] = Outcome{Err: err}
@@ -42,6 +44,7 @@ func (b *Bulk) together(ctx context.Context, start func(*meta.Request, func(*met
 				answered.Done()
 			})
 		}
+		b.client.group.Store(0)
 		b.client.pairing.Unlock()
 		answered.Wait()
 		if slices.ContainsFunc(outcomes, func(o Outcome) bool { return !isRefusal(o.Err) }) {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"time"
 
 	"ledgerline/api"
@@ -171,6 +172,7 @@ func (c *cell) fill(l *link, spaced bool) bool {
 			k.link, k.sentAt = l, at
 			k.attempts++
 			l.inFlight++
+			l.group = cmp.Or(k.group, l.group)
 			l.asked = true
 		}
 	}

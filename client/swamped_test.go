@@ -52,3 +52,42 @@ func TestAnOutageIsNotTakenForAnOverload(t *testing.T) {
 		})
 	}
 }
+
+func TestWhatGathersInAStallIsSentAfterIt(t *testing.T) {
+	for name, stall := range map[string]manner{"paused": {paused: true}, "stalled": {stalled: true}} {
+		t.Run(name, func(t *testing.T) {
+			onBench(t, 1, func(b *bench) {
+				b.set(0, stall)
+				b.offer(4000, 2500*time.Millisecond)
+				b.set(0, manner{wait: 20 * time.Millisecond})
+				b.offer(4000, time.Second)
+				b.expectAllAnsweredWithin(3 * time.Second)
+			})
+		})
+	}
+}
+
+func TestTheLimitOnWhatIsOwedPartsNoWritesThatGoTogether(t *testing.T) {
+	for ahead, want := range map[int]int{leastOwed - 1: 1, leastOwed: 0} {
+		onNewBench(t, 1, func(b *bench) {
+			b.set(0, manner{paused: true})
+			start := func(r *meta.Request, done func(*meta.Reply, error)) { b.cell.start(nil, r, done) }
+			for range ahead {
+				start(&meta.Request{Op: meta.OpStat}, func(*meta.Reply, error) {})
+			}
+			ended := make(chan struct{})
+			go func() {
+				defer close(ended)
+				b.cell.client.Bulk().together(t.Context(), start, &meta.Request{Op: meta.OpMkdir, Path: "a"}, &meta.Request{Op: meta.OpMkdir, Path: "b"})
+			}()
+			time.Sleep(100 * time.Millisecond)
+			b.mu.Lock()
+			if b.copies["a"] != want || b.copies["b"] != want {
+				t.Errorf("after %d calls, the first write was sent %d times, and the second %d", ahead, b.copies["a"], b.copies["b"])
+			}
+			b.mu.Unlock()
+			b.set(0, well)
+			<-ended
+		})
+	}
+}
