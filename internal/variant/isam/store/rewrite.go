@@ -2,209 +2,113 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
-	"maps"
 	"math"
 	"slices"
 )
 
-const (
-	// rewriters is how many sections are rewritten at once.
-	rewriters = 3
-	// mostDeletions is how many pending deletions a section of a ranged table may gather.
-	mostDeletions = 8192
-	// churnDiscount is how many times fuller than the others a section of a churning table must be to be written first.
-	churnDiscount = 8
-)
+// rewriters is how many sections are rewritten at once.
+const rewriters = 3
 
-// rewrite is the writing of one section's pending rows to pages. A spill merges them into a new
-// overflow area. A reorganisation merges all three parts into new primary areas, as many as are needed.
+// rewrite is the writing of one section's pending rows to pages. A spill merges them, and the overflows that it does
+// not keep, into a new overflow. A reorganisation merges all the parts into new primary areas, as many as are needed.
 type rewrite struct {
 	old        section
 	reorganise bool
+	// kept counts the oldest overflows, which stay as they are.
+	kept       int
 	successors []section
 }
 
 // isLittered holds for a section that is mostly deleted too, unless it is its table's first, so that no scan has to cross many of those.
 func (s *section) isLittered() bool {
+	if s.pending.deletions == 0 {
+		return false
+	}
 	rows := s.primary.rowCount()
-	// Any row of the overflow may be a deletion. It has at most three quarters as many, so a few more never call for a rewrite.
-	mayBeDeleted := s.pending.deletions + s.overflow.rowCount()
+	// Any row of an overflow may be a deletion. Most tables' have at most three quarters as many, so a few more never call for a rewrite.
+	_, overflowRows := s.overflowSize(0)
+	mayBeDeleted := s.pending.deletions + overflowRows
 	isMostlyDeleted := 2*s.pending.deletions > rows || mayBeDeleted > rows*7/8
 	return s.pending.deletions >= mostDeletions || len(s.low) > 1 && isMostlyDeleted
 }
 
-func planRewrite(s *section) rewrite {
-	overflowBytes := s.overflow.bytes() + s.pending.rowBytes()
-	overflowRows := s.overflow.rowCount() + s.pending.rowCount()
+// overflowsFor returns how many overflows a section may have. Each more spares rewrites, and costs a listing a read.
+func (t *Tables) overflowsFor(s *section) int {
+	if !t.mayTier.Load() {
+		return 1
+	}
+	if among(t.schema.SeldomRead, s) {
+		return mostOverflows
+	}
+	return 1
+}
+
+func (t *Tables) planRewrite(s *section) rewrite {
+	most := t.overflowsFor(s)
+	kept := s.tiers
+	spillBytes := s.pending.rowBytes()
+	// Once there is no room for another, each overflow that stays must outweigh all that is merged above it.
+	for s.tiers >= most && kept > 0 && (kept >= most || s.overflows[kept-1].bytes() <= spillBytes) {
+		kept--
+		spillBytes += s.overflows[kept].bytes()
+	}
+	overflowBytes, overflowRows := s.overflowSize(0)
+	overflowBytes += s.pending.rowBytes()
+	overflowRows += s.pending.rowCount()
 	// Reorganising once the spills have cost as much keeps the sum of both near its least.
-	spent := s.spilledBytes+overflowBytes > s.primary.bytes()
+	spent := s.spilledBytes+spillBytes > s.primary.bytes()
 	crowded := overflowBytes > s.primary.bytes()*3/4 || overflowRows > s.primary.rowCount()*3/4
-	return rewrite{old: *s, reorganise: spent || crowded || s.isLittered()}
+	if most == mostOverflows {
+		// Such a table's rows are not overwritten, so reorganising frees nothing, and only keeps sections small.
+		spent = false
+		crowded = s.primary == nil || s.primary.bytes()+overflowBytes > t.splitBytes(s.primary)
+	}
+	if spent || crowded || s.isLittered() {
+		return rewrite{old: *s, reorganise: true}
+	}
+	return rewrite{old: *s, kept: kept}
+}
+
+// splitBytes is how large a section with several overflows grows. Those that were cut together grow alike, so each has its own limit.
+func (t *Tables) splitBytes(primary *area) int {
+	const least, spread = 6, 8
+	return t.sectionBytes * (least + (int(primary.id)+int(t.phase*spread))%spread)
+}
+
+// source returns the parts that the rewrite merges.
+func (r *rewrite) source() section {
+	source := r.old
+	if !r.reorganise {
+		source.primary = nil
+		source.tiers = copy(source.overflows[:], r.old.overflows[r.kept:r.old.tiers])
+	}
+	return source
 }
 
 // replaced returns the areas that the rewrite does away with.
-func (r *rewrite) replaced() []*area {
-	areas := append([]*area{r.old.overflow}, r.old.copies...)
-	if r.reorganise {
-		areas = append(areas, r.old.primary)
-	}
-	return slices.DeleteFunc(areas, func(a *area) bool { return a == nil })
-}
+func (r *rewrite) replaced() []*area { return new(r.source()).areas() }
 
-func (t *Tables) rewriteUntilStopped() {
-	var writers [rewriters]writer
-	for t.err() == nil {
-		select {
-		case <-t.stop:
-			return
-		case <-t.toRewrite:
-			t.alone(func() error { return t.rewriteSome(&writers, false) })
-		}
-	}
-}
+// carriedBytes is how much of the old areas the rewrite writes again.
+func (r *rewrite) carriedBytes() int { return new(r.source()).storedBytes() }
 
-// isUrgent reports whether a section must be rewritten even if memory is not short.
-func (t *Tables) isUrgent(s *section) bool {
-	return s.pending.rowBytes() >= 4*t.sectionBytes || s.pending.deletions > 0 && among(t.schema.Ranged, s) && s.isLittered()
-}
-
-// excessBytes is positive when memory for pending rows is short.
-func (t *Tables) excessBytes(sections layout) int {
-	return sections.pendingBytes() - t.pendingBytes*7/8
-}
-
-// needsPass reports whether choose would find anything. Few batches make it so, and asking costs less than waking the rewriter.
-func (t *Tables) needsPass(sections layout) bool {
-	for i := range sections {
-		if t.isUrgent(&sections[i]) {
-			return true
-		}
-	}
-	return t.excessBytes(sections) > 0
-}
-
-// choose returns the rewrites of one pass: of the sections that cannot wait, and then of the fullest while memory is short.
-func (t *Tables) choose(sections layout, all bool) (chosen []rewrite) {
-	type candidate struct{ index, urgency int }
-	const cannotWait = 1 << 40
-	var candidates []candidate
-	storedBytes := 0
-	for i := range sections {
-		s := &sections[i]
-		storedBytes += s.primary.bytes()
-		urgency := s.pending.memoryBytes()
-		if urgency == 0 {
-			continue
-		}
-		if among(t.schema.Churning, s) {
-			urgency /= churnDiscount
-		}
-		if all || t.isUrgent(s) {
-			urgency += cannotWait
-		}
-		candidates = append(candidates, candidate{i, urgency})
-	}
-	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.urgency, a.urgency) })
-
-	// What a pass replaces is on the disk twice until the pass ends.
-	passBytes := max(8*t.sectionBytes, storedBytes/200)
-	excessBytes := t.excessBytes(sections)
-	if excessBytes > 0 {
-		excessBytes += t.pendingBytes / 64
-	}
-	for _, c := range candidates {
-		if passBytes <= 0 || c.urgency < cannotWait && excessBytes <= 0 {
-			break
-		}
-		r := planRewrite(&sections[c.index])
-		chosen = append(chosen, r)
-		excessBytes -= r.old.pending.memoryBytes()
-		passBytes -= r.old.pending.rowBytes()
-		for _, a := range r.replaced() {
-			passBytes -= a.bytes()
-		}
-	}
-	return chosen
-}
-
-// rewriteSome makes one pass, if any is called for. With all, every pending row calls for one.
-func (t *Tables) rewriteSome(writers *[rewriters]writer, all bool) error {
-	pass := t.choose(t.layout(), all)
-	if len(pass) == 0 {
-		return nil
-	}
-	err := t.carryOut(writers, pass)
-	if err != nil {
-		return err
-	}
-	t.install(pass)
-	var replaced []*area
-	for _, r := range pass {
-		replaced = append(replaced, r.replaced()...)
-	}
-	wake(t.toRewrite)
-	oldest, _ := t.Marks()
-	return t.commit(oldest, replaced)
-}
-
-func (t *Tables) carryOut(writers *[rewriters]writer, pass []rewrite) error {
-	err := shareOut(len(writers), len(pass), func(w, i int) error { return writers[w].rewrite(t, &pass[i]) })
-	return errors.Join(err, t.file.writing.Sync())
-}
-
-// install publishes the successors of the rewritten sections, with the rows that have come meanwhile.
-func (t *Tables) install(pass []rewrite) {
-	slices.SortFunc(pass, func(a, b rewrite) int { return bytes.Compare(a.old.low, b.old.low) })
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	current := t.layout()
-	var next layout
+// withRewrites puts the successors in place of the sections that a pass has rewritten, with the rows that have come meanwhile.
+func (t *Tables) withRewrites(current layout, p pass) (next layout) {
+	slices.SortFunc(p.rewrites, func(a, b rewrite) int { return bytes.Compare(a.old.low, b.old.low) })
+	next = make(layout, 0, len(current)+len(p.rewrites))
 	copied := 0
-	for _, r := range pass {
+	for _, r := range p.rewrites {
 		index := current.find(r.old.low)
 		next = append(next, current[copied:index]...)
 		next = append(next, r.successors...)
 		copied = index + 1
 	}
 	next = append(next, current[copied:]...)
-	for _, r := range pass {
+	for _, r := range p.rewrites {
 		late := current[current.find(r.old.low)].pending.after(&r.old.pending)
-		next = t.add(next, late)
+		next = t.add(next, late, p.begun)
 	}
-	t.publish(next)
-	t.room.Broadcast()
-}
-
-// commit writes a catalog of the published layout, whose areas are durable, and gives up the areas that it no longer has.
-func (t *Tables) commit(oldest uint64, replaced []*area) error {
-	t.mu.Lock()
-	c := catalog{secret: t.secret, nextArea: areaID(t.nextArea.Load()), sections: t.layout()}
-	c.marks = marks{oldest, max(t.durable.newest, t.applied)}
-	t.mu.Unlock()
-	err := t.onDisk.replace(t.folder, c.encode())
-	if err != nil {
-		return err
-	}
-	unused := map[extent]bool{}
-	for _, a := range replaced {
-		for _, e := range a.extents {
-			unused[e] = true
-		}
-	}
-	for i := range c.sections {
-		for _, a := range c.sections[i].copies {
-			for _, e := range a.extents {
-				delete(unused, e)
-			}
-		}
-	}
-	t.file.space.retire(slices.Collect(maps.Keys(unused)))
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.durable = c.marks
-	return nil
+	return next
 }
 
 // writer holds the buffers of one rewrite at a time.
@@ -217,21 +121,19 @@ func (w *writer) rewrite(t *Tables, r *rewrite) error {
 	for _, a := range r.replaced() {
 		t.residence.claim(&r.old, -len(a.resident))
 	}
-	source := r.old
-	if !r.reorganise {
-		source.primary = nil
-	}
 	w.pages.file = t.file
 	w.builder.reset(t, &r.old)
 	rows := Cursor{withDeletions: !r.reorganise}
-	rows.open(&w.pages, layout{source}, source.low, nil, math.MaxInt32)
+	rows.open(&w.pages, layout{r.source()}, r.old.low, nil, math.MaxInt32)
 	areas, err := w.writeAreas(t, r, &rows)
 	if err != nil {
 		return err
 	}
 	if !r.reorganise {
-		spilledBytes := r.old.spilledBytes + areas[0].bytes()
-		r.successors = []section{{low: r.old.low, primary: r.old.primary, overflow: areas[0], spilledBytes: spilledBytes}}
+		spilled := section{low: r.old.low, primary: r.old.primary, tiers: r.kept, spilledBytes: r.old.spilledBytes + areas[0].bytes()}
+		copy(spilled.overflows[:], r.old.overflows[:r.kept])
+		spilled.pile(areas[0])
+		r.successors = []section{spilled}
 		return nil
 	}
 	for _, a := range areas {
