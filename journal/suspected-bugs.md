@@ -50,3 +50,14 @@ Those on the client and the gateway have [their own file](bugs/leads-on-the-clie
 | A bucket that throttles reads has `verify` blame files. | It says that the store is away. |
 | A user's `/ledgerline-lost+found` hides lost records. | `undelete /` names them and exits 1. |
 | The `verify` of 0.5.0 evicts the set of bad files. | The alarm outlasted its runs. |
+
+## From testing the new way to the disk, and the intake
+
+A tester cut the power 59 times under load, on real file systems with a volatile cache, and took cells of 0.6.0 forward, back and through the switch. None of 3.27 million confirmed writes was lost. But the load was at most 5,000 writes a second, and the stores at most 130 MB. These are leads.
+
+- The disk's reserve (`warden/room.go`) does not follow the larger buffers. At the rated load a minute of changes that are not yet in a store's files may overrun it.
+- With a restart every 10 to 40 s, some copies' oldest mark stood still for about 100 s. Each restart then replays more than the last.
+- `blackbox local --seed 4177 --duration 5m` reports 17 violations of `retention`. Each that was traced is a vault's deposit after an outage. The checker demands its first end, which rules 8 put off by the outage (`test/blackbox/retention.go`). Until it knows that, `make check-promises` will fail.
+- After a kill, one run of `sweep` at the rated load fell behind and refused requests ([logs-go-first](logs-go-first.md)).
+- On an overloaded `rearrange`, 15 to 74% of the answers are errors, before the recent changes too. It was not traced.
+- A store that is sown or imported is written in the old format, since it hears of no rules until its first checkpoint.

@@ -48,7 +48,7 @@ func TestOnlyRepliesThatAreAlikeShareMemory(t *testing.T) {
 		t.Errorf("a lie has made the first %q", first)
 	}
 	large := make([]byte, maxRecentBytes+1)
-	if &receive(large)[0] == &receive(large)[0] {
+	if once, again := receive(large), receive(large); &once[0] == &again[0] {
 		t.Error("large ones are remembered")
 	}
 }
