@@ -27,9 +27,9 @@ func appendCheckedFrame(dst []byte, m *wire.Message) ([]byte, error) {
 	return append(dst, body...), nil
 }
 
-func decodeChecked(frame []byte, from *node.Peer, to node.Kind) (queued, error) {
+func decodeChecked(frame []byte, from *node.Peer, to node.Kind, recent *recentReplies) (queued, error) {
 	if len(frame) < crc32.Size || binary.BigEndian.Uint32(frame) != crc32.ChecksumIEEE(frame[crc32.Size:]) {
 		return queued{}, errors.New("a frame fails its checksum")
 	}
-	return decode(frame[crc32.Size:], from, to)
+	return decode(frame[crc32.Size:], from, to, recent)
 }
