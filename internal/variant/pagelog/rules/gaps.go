@@ -13,8 +13,8 @@ const (
 	// Passing a deleted key costs as much as looking at keyWork changes in the history. The ring takes a gap that spares worthyWork.
 	keyWork    = 32
 	worthyWork = 128 * keyWork
-	// leadSlots leaves few collisions among the MaxSpread scans that count a reach.
-	leadSlots = 1 << 12
+	// A lead may take any slot of its set, so the MaxSpread scans that count a reach hardly ever push each other's out.
+	leadSets, leadsInASet = 1 << 10, 4
 )
 
 // gap is a span of keys that has no record but for those put after a certain change. Until the store has rewritten their pages, a
@@ -44,12 +44,26 @@ type gaps struct {
 	added atomic.Uint64
 	// leads are the gaps with which scans began, by the hash of their start. The next scan from there takes one before it reads
 	// anything, and renews it, so it passes only what was deleted since. Views, plans and the serial stage cannot all use each other's.
-	leads [3][leadSlots]atomic.Pointer[gap]
+	leads [3][leadSets][leadsInASet]atomic.Pointer[gap]
 }
 
+// leadFor returns the slot with the lead from a key, or else a free one of its set, or else the one with the oldest.
 func (r *reader) leadFor(start string) *atomic.Pointer[gap] {
 	stage := bit(1, r.version == newest) + bit(2, r.touched != nil)
-	return &r.history.gaps.leads[stage][r.cache.mixer.Key(start)%leadSlots]
+	set := &r.history.gaps.leads[stage][r.cache.mixer.Key(start)%leadSets]
+	var oldest *gap
+	var slot *atomic.Pointer[gap]
+	for i := range set {
+		// Slots fill in order and are never emptied, so no lead lies beyond a free one.
+		g := set[i].Load()
+		if g == nil || g.start == start {
+			return &set[i]
+		}
+		if oldest == nil || g.at < oldest.at {
+			oldest, slot = g, &set[i]
+		}
+	}
+	return slot
 }
 
 // best returns the gap that leads furthest from a key, of those in the ring that hold at a moment, or nil.
