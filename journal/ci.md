@@ -126,3 +126,7 @@ Running that audit for one variant only would save about 200 s in all, or 6 s of
 - Tests that pick a node by its role still can be overtaken by the cell. `takeDown` forces the order, but only the test above uses it.
 - `/dev/fuse` was closed to ordinary users on this machine. The tests that need root were found by mounting through `fusermount3` from a process without capabilities. Two of them pass only on a mount that serves every user, which
   was not looked into: `TestAFileThatIsRemovedAsItIsOpenedOutlivesACollection` (`ENOENT`) and `TestAnotherClientRemovesAFileDuringItsPause` (`ESTALE`).
+
+## Fewer seeds under the detector
+
+A run had grown to 38 minutes, and is bound by processor time: 57,600 s, of which the class `computes` took 35,900. The sweeps' 32 seeds under the race detector took about 6,000 of those. The simulator runs one thing at a time, so they now have 4.

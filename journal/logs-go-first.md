@@ -40,4 +40,18 @@ Its writes' p99 was 20 to 34 ms in each second until the lie, 81 in the second o
 - A killed executor took 8 to 10 s to open its store, on those starved machines. It took 2 to 4 before.
 - Linux counts a whole large page for each small write into it, so `/proc/PID/io` gives a log three to five times its true bytes.
 
+**Beside 0.6.0.** Commit 32df9dcb and 75836594 ran alternately, the older first, for 40 s with the stock faults and a filled namespace, which was not read back. All the changes are timed together. The share of the processors that the host withheld is in brackets.
+
+| | 0.6.0 | 32df9dcb |
+|---|---|---|
+| `ingest`: worst window | 279 (19%), 287 (16%), 418 (3%) | 150 (17%), 67 (2%), 65 (1%) |
+| Cores | 19.7, 19.6, 20.0 | 19.7, 19.0, 18.6 |
+| Bytes an operation, by the device | | 2,695, 2,746, 2,792 |
+| `sweep`: worst window | 614,927 refused (14%), 185,823 refused (9%), 942 (1%) | 211 (10%), 336 (4%), 311 (0.3%) |
+| Three votes were back after, ms | 5,062, 2,246, 2,260 | 257, 411, 312 |
+| Bytes an operation, by the device | | 3,805, 3,780, 4,205 |
+
+The first pair of `ingest` had a second in its warm-up with a p99 of 823 ms in the new code, which the worst window leaves out. In the two quiet runs of `ingest` the worst window was a spell of slow writes before the lie, and no longer the kill.
+Calm seconds have a p99 of 21 to 30 ms. So what is left is chiefly the device's spells, which a write still meets twice in turn. A young log also writes each byte twice, first as zeros.
+
 **Not tried:** a throttled disk, a run of ten minutes, executors of 2 GiB in a whole cell, and overlapping the two syncs again.

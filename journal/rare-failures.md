@@ -175,3 +175,8 @@ With rules 8 in, the tests on real processes ran beside eight other users of the
 Some of these tests were [repeated on a9c50f9f](old-failures.md).
 
 Two of the 19, `TestALostMachineIsReplacedInACellWithNoLeader` and `TestAMachineIsAddedAndAnotherDrained`, then passed 139 runs each on a9c50f9f, on busy cores but with no stall of the disk. In the first, three standbys had stayed rebuilding. Neither failure is explained.
+
+## Two tests that failed by chance
+
+- `TestAWalkFailsIfAFileDodgesEveryListing` failed in 3 runs of 25 on two threads. Its hook looked only at the first call of a bundle, and the walk's poll of arrivals sometimes came first. The file then stayed put, and was rightly found. Such hooks now see each call.
+- `TestCountingAReachPassesDeletionsOnce` failed in 14 runs of 150. The test was right: two of `pagelog`'s leads met in one slot. Slots are now in sets of four, and 300 runs passed.
