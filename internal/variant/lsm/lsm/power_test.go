@@ -135,7 +135,17 @@ func TestAPowerCutAtEveryStep(t *testing.T) {
 	disk.tree = r.tree
 	states := []map[string][]byte{{}}
 	var flushes sync.WaitGroup
-	for range 10 {
+	hasMerged := func() bool {
+		r.settle()
+		disk.Lock()
+		defer disk.Unlock()
+		return slices.ContainsFunc(disk.cuts, func(cut powerCut) bool { return cut.files[tableName(1)] == nil && cut.mark > 1 })
+	}
+	// How much each flush takes is a matter of chance, and so is when the first table is merged.
+	for round := 0; round < 10 || !hasMerged(); round++ {
+		if round == 100 {
+			t.Fatal("no merge removed the first table")
+		}
 		for step := range 3 {
 			changes := map[string][]byte{}
 			for range 40 {
@@ -150,11 +160,7 @@ func TestAPowerCutAtEveryStep(t *testing.T) {
 		}
 		flushes.Wait()
 	}
-	r.settle()
 	r.close()
-	if !slices.ContainsFunc(disk.cuts, func(cut powerCut) bool { return cut.files[tableName(1)] == nil && cut.mark > 1 }) {
-		t.Error("no merge removed the first table")
-	}
 	for _, cut := range disk.cuts {
 		r.recover(cut)
 		if r.tree.Mark() < cut.mark {
