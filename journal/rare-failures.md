@@ -180,3 +180,16 @@ Two of the 19, `TestALostMachineIsReplacedInACellWithNoLeader` and `TestAMachine
 
 - `TestAWalkFailsIfAFileDodgesEveryListing` failed in 3 runs of 25 on two threads. Its hook looked only at the first call of a bundle, and the walk's poll of arrivals sometimes came first. The file then stayed put, and was rightly found. Such hooks now see each call.
 - `TestCountingAReachPassesDeletionsOnce` failed in 14 runs of 150. The test was right: two of `pagelog`'s leads met in one slot. Slots are now in sets of four, and 300 runs passed.
+
+## Failures on a starved machine
+
+These failed once, at a load average of 240 to 320 on 32 cores, and then passed in CI with no fix:
+
+- `TestGeneratorsShareASownCluster`
+- `TestACellOfRules6ComesForwardByWayOfTheLastRelease`
+- `TestAnUnknownStoreFormatStopsAnUpgradeAndDestroysNothing`
+- `TestPowerCutsAloneDamageNoNodesData`
+- `TestSettingAStoreChecksTheFilesThatNoWalkMeets`
+- `TestSixReadersLeaveASeventhALock`
+
+Those that were read showed writes that ended as `OUTCOME_UNKNOWN`, a cell with no majority, and one healthy executor overtaken as late. Starvation is the likely cause, as in F1 and J86, but that was not proved.
