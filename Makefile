@@ -7,16 +7,20 @@ GENERATORS = \
 	google.golang.org/protobuf/cmd/protoc-gen-go@v1.36.12 \
 	google.golang.org/grpc/cmd/protoc-gen-go-grpc@v1.6.2
 
-# Where `make run` keeps its cell.
+# The S3 front end is a module of its own, so that no other program can link its libraries.
+S3 = internal/front/s3
+
+# Where `make run` keeps its cell. FLAGS are those of `ledgerline up`, such as --s3.
 DIR ?= cell
 
 export CGO_ENABLED = 0
 
-.PHONY: build install uninstall release run demo test quick hunt compare gate differential fuzz model-check soak known known-long known-exist check-promises lint generate simulate mutants trusted-lines
+.PHONY: build install uninstall release run demo test test-s3 quick hunt compare gate differential fuzz model-check soak known known-long known-exist check-promises lint generate simulate mutants trusted-lines
 
 build:
 	go build -o bin/ ./cmd/...
 	go build -tags faults -o bin/faults/ ./cmd/...
+	go -C $(S3) build -o $(CURDIR)/bin/ ./ledgerline-s3
 
 # docs/operating/INSTALL.md describes these three. After `make build`, `sudo make install` compiles nothing and needs no Go.
 PREFIX ?= /usr/local
@@ -26,7 +30,10 @@ SOURCES = go.mod go.sum $(shell find api blob client cmd internal meta -name tes
 $(PROGRAMS): bin/%: $(SOURCES)
 	go build -o $@ ./cmd/$*
 
-install: $(PROGRAMS)
+bin/ledgerline-s3: $(SOURCES)
+	go -C $(S3) build -o $(CURDIR)/bin/ ./ledgerline-s3
+
+install: $(PROGRAMS) bin/ledgerline-s3
 	@tree=$$(mktemp -d) && trap 'rm -rf "$$tree"' EXIT && packaging/stage bin "$$tree" && \
 		PREFIX="$(PREFIX)" DESTDIR="$(DESTDIR)" bash "$$tree/install"
 
@@ -38,7 +45,7 @@ release:
 	@packaging/release dist $(ARCHITECTURES)
 
 run: build
-	bin/ledgerline up --dir $(DIR)
+	bin/ledgerline up --dir $(DIR) $(FLAGS)
 
 # A minute: load runs, an executor is compromised, and the cell deals with it.
 demo: build
@@ -50,8 +57,13 @@ TESTS ?= .
 SEED ?= 1
 RUN = go run ./test/run -tests '$(value TESTS)' -seed $(SEED) $(if $(RACE),-race) $(if $(CORES),-cores $(CORES)) $(FLAGS)
 
+# The long tests run only with ALL=1, as in CI, or if TESTS or PACKAGES choose them.
 test:
-	@$(RUN) $(PACKAGES)
+	@$(RUN) $(if $(ALL)$(PACKAGES)$(filter-out .,$(value TESTS)),,-short) $(PACKAGES)
+
+# The front end's tests, which `make test` leaves out. docs/developing/TESTS.md lists the FLAGS.
+test-s3: build
+	go -C $(S3) test -count 1 -timeout 0 -run '$(value TESTS)' ./... $(FLAGS)
 
 quick:
 	@$(RUN) -quick $(PACKAGES)
@@ -62,7 +74,7 @@ hunt: RACE ?= 1
 hunt:
 	@$(RUN) -hunt $(FOR) $(PACKAGES)
 
-# The tests of the README's known issues, which are expected to fail. BUGS is a pattern of their IDs.
+# The tests of the known issues, which are expected to fail. BUGS is a pattern of their IDs.
 # The long ones need an idle machine, or over five minutes.
 BUGS ?= .*
 known: build
@@ -74,7 +86,7 @@ known-long: build
 known-exist:
 	go run ./test/known -exist
 
-# The outside check of every promise: 20 minutes, as root, on an idle machine. test/blackbox/README.md lists the FLAGS.
+# The outside check of every promise: 25 minutes, as root, on an idle machine. test/blackbox/README.md lists the FLAGS.
 check-promises: build
 	go test ./test/blackbox
 	go build -o bin/ ./test/blackbox/...
@@ -145,7 +157,7 @@ trusted-lines:
 	@go test ./internal/deptest -count 1 -v -run TestTrustedCodeStaysSmall
 
 # These are targets of their own, so that `make --keep-going lint` shows every complaint.
-LINTS = lint-format lint-vet lint-released lint-faults lint-peers lint-scripts
+LINTS = lint-format lint-vet lint-released lint-faults lint-peers lint-s3 lint-scripts
 .PHONY: $(LINTS)
 lint: $(LINTS)
 
@@ -165,6 +177,9 @@ lint-faults:
 
 lint-peers:
 	cd peers/etcd && go vet ./... && $(STATICCHECK) ./...
+
+lint-s3:
+	cd $(S3) && go vet ./... && $(STATICCHECK) ./...
 
 # It needs shellcheck, pyflakes3 and Node.
 lint-scripts:

@@ -26,6 +26,10 @@ const BareProtocol = "ledgerline/2"
 // A gateway that is short of connections refuses such a hello, before it has cost any cryptography.
 const SpareMark = "ledgerline/spare"
 
+// OpensMark is offered in the same way by a client that knows meta.WithheldLocator. While a cell records opens,
+// its gateways refuse a user's client that lacks it, as those of release 0.6.0 do.
+const OpensMark = "ledgerline/opens"
+
 // BareHeaderBytes is the length of a bare frame's header.
 const BareHeaderBytes = 4
 
@@ -52,6 +56,8 @@ const (
 	// KindReceipt goes only to a client that has shown a Receipt, and holds a later one.
 	// It is empty if the cell lacks the round that was shown. The gateway then refuses that client's requests.
 	KindReceipt
+	// KindFarewell comes last from a gateway that is ending. No request that it has left unanswered has any effect.
+	KindFarewell
 )
 
 // SealBare fills in the header for which a frame has left room before its body.

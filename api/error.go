@@ -26,6 +26,7 @@ var grpcCodes = map[meta.Code]codes.Code{
 	meta.Invalid:         codes.InvalidArgument,
 	meta.NameTooLong:     codes.InvalidArgument,
 	meta.NoSpace:         codes.ResourceExhausted,
+	meta.AuditFull:       codes.ResourceExhausted,
 	meta.Overloaded:      codes.ResourceExhausted,
 	meta.VersionMismatch: codes.Aborted,
 	meta.Conflict:        codes.Aborted,

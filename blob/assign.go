@@ -465,7 +465,7 @@ func Resume(ctx context.Context, c *client.Client) error {
 		return err
 	}
 	moved := slices.ContainsFunc(cells, (*cell).hasMoved)
-	err = checkAtStart(ctx, c, cells)
+	forgotten := checkAtStart(ctx, c, cells)
 	var unknown []*cell
 	for _, k := range cells {
 		if k.Founding == "" || k.ID == "" {
@@ -481,17 +481,17 @@ func Resume(ctx context.Context, c *client.Client) error {
 		}))
 	}
 	if moved {
-		return errors.Join(fmt.Errorf("%w, so %s may be the original's", ErrMoved, cells[0].Where), err)
+		return errors.Join(fmt.Errorf("%w, so %s may be the original's", ErrMoved, cells[0].Where), forgotten, err)
 	}
 	if err != nil || len(unknown) == 0 {
-		return err
+		return errors.Join(forgotten, err)
 	}
 	s, err := Open(ctx, c, "")
 	if err == nil {
 		err = s.checkPast(ctx, cells)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		err = s.enrol(ctx, unknown)
 	}
-	return s.enrol(ctx, unknown)
+	return errors.Join(forgotten, err)
 }

@@ -20,7 +20,7 @@ import (
 const (
 	// maxGarbage bounds the locators held in memory, and so one run's work.
 	maxGarbage = 4_000_000
-	// collectWidth is how many blobs are examined or removed at a time.
+	// collectWidth is how many blobs are removed at a time, and how many of each cell are examined.
 	collectWidth = 64
 )
 
@@ -437,7 +437,20 @@ func (k *collector) surveyCell(ctx context.Context, index int) error {
 // findGarbage finds the dead blobs, and the traces that can go.
 func (k *collector) findGarbage(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(collectWidth)
+	// Each cell has its own slots, and so has the store.
+	slots := map[int]chan struct{}{}
+	start := func(cell int, do func() error) {
+		if slots[cell] == nil {
+			slots[cell] = make(chan struct{}, collectWidth)
+		}
+		taken := slots[cell]
+		taken <- struct{}{}
+		group.Go(func() error {
+			defer func() { <-taken }()
+			return do()
+		})
+	}
+	const inStore = -1
 	list := k.listAll
 	if k.moving != nil {
 		list = k.moving.listUnverified
@@ -456,13 +469,13 @@ func (k *collector) findGarbage(ctx context.Context) error {
 			k.oldProbes = append(k.oldProbes, name)
 		}
 		if strings.Contains(name, stagedInfix) {
-			group.Go(func() error { return k.removeStaged(ctx, name) })
+			start(inStore, func() error { return k.removeStaged(ctx, name) })
 		}
 		o, isBlob := k.blobToExamine(ctx, name)
 		if isBlob && k.lineages[meta.CellOf(o.inode)] != nil {
 			k.result.Examined++
 			k.Progress()
-			group.Go(func() error { return k.examine(ctx, o) })
+			start(meta.CellOf(o.inode), func() error { return k.examine(ctx, o) })
 		}
 	}
 	return group.Wait()
@@ -525,7 +538,8 @@ func isDead(ctx context.Context, c *client.Client, o origin) (bool, error) {
 
 // fateOf asks about the inode by number, which finds it
 // whatever its names are, and also while it is open with none. A blob that is dead stays so:
-// inode numbers are never used again, and versions only rise.
+// inode numbers are never used again, and versions only rise. Only a regular file can point at a blob. One
+// that was stored for anything else, as a part of an S3 upload is, lasts as long as that does.
 //
 // Only NotFound says that an inode is gone. Loop says that it exists, too deep to
 // be seen. Any user can move a file there, so that must not stop a collection.
@@ -536,7 +550,7 @@ func fateOf(ctx context.Context, c *client.Client, o origin) (fate, error) {
 		return fileGone, nil
 	case errors.Is(err, meta.Loop):
 		return mayLive, nil
-	case err == nil && nameOf(reply.Attr.Locator) != o.name && reply.Attr.Version > o.version:
+	case err == nil && reply.Attr.Type == meta.TypeFile && nameOf(reply.Attr.Locator) != o.name && reply.Attr.Version > o.version:
 		return superseded, nil
 	}
 	return mayLive, err

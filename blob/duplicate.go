@@ -10,6 +10,10 @@ import (
 // Duplicate is Put for the contents that a trash record names. The copy has a name of its own, so the old blob stays dead.
 // Where the store can make it, by a link or inside the bucket, only the piece hashes are read.
 func (s *Store) Duplicate(ctx context.Context, file, former *meta.Attr) (client.Content, error) {
+	former, err := s.located(ctx, former)
+	if err != nil {
+		return client.Content{}, err
+	}
 	from, err := ownOrigin(former)
 	hasRoot := false
 	if err == nil && from.root != "" {

@@ -73,7 +73,7 @@ func (s *Store) checkStored(ctx context.Context, file *meta.Attr, storedIn *stri
 
 // checkStillStored is checkStored for a blob that a file has been pointed at since.
 func (s *Store) checkStillStored(ctx context.Context, file *meta.Attr) error {
-	if stored := s.takeLatest(file.Inode); stored != nil && file.Digest == meta.HiddenDigest {
+	if stored := s.takeLatest(file.Inode); stored != nil && isUnnamed(file) {
 		file = stored
 	}
 	o, isBlob := blobOf(file)
@@ -82,7 +82,7 @@ func (s *Store) checkStillStored(ctx context.Context, file *meta.Attr) error {
 	if err != nil {
 		return err
 	}
-	if file.Digest == meta.HiddenDigest && a.Edition != s.firstEdition {
+	if isUnnamed(file) && a.Edition != s.firstEdition {
 		return errors.New("the store has been set again, and the new blob's name is no longer known")
 	}
 	if !isBlob || storedIn != nil && *storedIn == a.Edition {
@@ -90,6 +90,11 @@ func (s *Store) checkStillStored(ctx context.Context, file *meta.Attr) error {
 	}
 	_, err = s.checkStored(ctx, file, storedIn)
 	return err
+}
+
+// isUnnamed reports whether attributes keep the name of their blob from the caller.
+func isUnnamed(file *meta.Attr) bool {
+	return file.Digest == meta.HiddenDigest || file.Locator == meta.WithheldLocator
 }
 
 func (s *Store) noteUnconfirmed(stored *meta.Attr, edition string) {

@@ -115,8 +115,12 @@ func (s *Store) checkCollectable(ctx context.Context, k *cell) error {
 // trashMarker is no founding. Releases up to 0.6.0 left one in the store for each cell.
 const trashMarker = "has-a-trash-so-use-a-newer-ledgerline"
 
-// checkFounding refuses a store that another founding of a cell has used.
+// checkFounding refuses a store that another founding of the first cell has used. A later cell may begin again
+// while the cluster lives on. Its former self is then another history, whose blobs are spared (lineage.go).
 func (s *Store) checkFounding(ctx context.Context, k *cell) error {
+	if k.index > 0 {
+		return nil
+	}
 	for name, err := range s.list(ctx, cellsDir(s.cluster)) {
 		if err != nil {
 			return err
@@ -133,18 +137,13 @@ func (s *Store) foreignError(k *cell, marker string) error {
 	return fmt.Errorf("%s %w: %s does not know its marker %s", s.where, ErrOtherFounding, k.name, marker)
 }
 
-// checkPast refuses a store with the traces of any other founding of some cells.
+// checkPast refuses a store with the traces of any other founding of the cluster.
 func (s *Store) checkPast(ctx context.Context, cells []*cell) error {
-	for _, k := range cells {
-		err := s.checkFounding(ctx, k)
-		if err != nil {
-			return err
-		}
-	}
-	if cells[0].Cluster == "" {
+	err := s.checkFounding(ctx, cells[0])
+	if err == nil && cells[0].Cluster == "" {
 		return s.checkUnmarked(ctx, cells[0])
 	}
-	return nil
+	return err
 }
 
 // checkUnmarked is for a store that is older than the foundings' markers, and has only that of its assignment.

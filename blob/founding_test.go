@@ -53,7 +53,7 @@ func TestACellThatBeganAgainIsNotGivenItsOldStore(t *testing.T) {
 	})
 }
 
-func TestASecondCellThatBeganAgainCollectsNothing(t *testing.T) {
+func TestASecondCellThatBeganAgainCollectsNothingOfItsFormerSelf(t *testing.T) {
 	where := t.TempDir()
 	a := newArchive(t, where)
 	second := a.cell.Grow(1)[1]
@@ -71,9 +71,20 @@ func TestASecondCellThatBeganAgainCollectsNothing(t *testing.T) {
 	for range 50 {
 		must(a.client.Do(t.Context(), &meta.Request{Op: meta.OpSetAttr, At: 1<<48 | meta.Root}))
 	}
-	a.fails(blob.Resume(t.Context(), a.client), blob.ErrOtherFounding, "starting")
-	a.fails(a.assign(where), blob.ErrOtherFounding, "setting the store again")
-	a.refusesToCollect(blob.ErrOtherFounding, file, "in the new cell")
+	a.refusesToCollect(blob.ErrNoStore, file, "before the new cell knows the store")
+	a.fails(blob.Resume(t.Context(), a.client), blob.ErrOtherFounding, "starting, which only warns")
+	a.collects(0, "in the new cell")
+	a.holds(file, "text")
+
+	a.session = must(a.client.OpenSession(t.Context(), time.Minute))
+	must(a.session.MakeVolume(t.Context(), "w", 0o755, "cell-1"))
+	a.write("w/f", "old")
+	later := a.write("w/f", "later")
+	must(0, a.assign(where))
+	a.Store = must(blob.Open(t.Context(), a.client, ""))
+	a.collects(1, "of the new cell's own blobs")
+	a.holds(later, "later")
+	a.holds(file, "text")
 }
 
 func TestACopyOfAFolderLeavesTheOriginalsStoreAlone(t *testing.T) {

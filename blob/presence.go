@@ -11,7 +11,7 @@ func (s *Store) CheckPresent(ctx context.Context, file *meta.Attr) error {
 	if file.Digest == (meta.Digest{}) {
 		return nil
 	}
-	o, err := ownOrigin(file)
+	o, err := s.originOf(ctx, file)
 	if err != nil {
 		return err
 	}

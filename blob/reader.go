@@ -30,6 +30,10 @@ var ErrPieceGone = fmt.Errorf("%w, since its blob is gone", ErrPiece)
 // Read is Fetch, except that it fetches and checks a file with piece hashes only where it is read. Such
 // a reader needs no disk, works until ctx ends, and may fail with ErrPiece. Any other reader is Fetch's *os.File.
 func (s *Store) Read(ctx context.Context, file *meta.Attr) (client.ContentsReader, error) {
+	file, err := s.located(ctx, file)
+	if err != nil {
+		return nil, err
+	}
 	o, err := ownOrigin(file)
 	if err == nil && o.root != "" {
 		hashes, err := s.getHashes(ctx, o, file)

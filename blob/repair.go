@@ -20,7 +20,7 @@ func (s *Store) Check(ctx context.Context, file *meta.Attr, meter Meter) error {
 	if file.Digest == (meta.Digest{}) {
 		return nil
 	}
-	o, err := ownOrigin(file)
+	o, err := s.originOf(ctx, file)
 	if err != nil {
 		return err
 	}
@@ -55,7 +55,7 @@ func (s *Store) checkHashes(ctx context.Context, o origin, file *meta.Attr) erro
 
 // RemakeHashes replaces a file's piece hashes with those of its blob, if that is intact. The meter may be nil.
 func (s *Store) RemakeHashes(ctx context.Context, file *meta.Attr, meter Meter) error {
-	o, err := ownOrigin(file)
+	o, err := s.originOf(ctx, file)
 	if err != nil || o.root == "" {
 		return err
 	}
@@ -115,7 +115,7 @@ func (s *Store) OpenReplica(ctx context.Context, where string) (*Replica, error)
 // Repair replaces a file's blob with the replica's, once that has been found to match the voted digest.
 // The file itself does not change, so it may be locked. The temporary folder must have room for it.
 func (s *Store) Repair(ctx context.Context, file *meta.Attr, from *Replica) error {
-	o, err := ownOrigin(file)
+	o, err := s.originOf(ctx, file)
 	if err != nil {
 		return err
 	}

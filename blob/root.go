@@ -11,7 +11,7 @@ import (
 	"ledgerline/meta"
 )
 
-// A root is an administrator's word that some piece hashes and a digest belong to the same bytes. Gateways take one from
+// A root is the word of an administrator, or of the S3 front end, that some piece hashes and a digest belong to the same bytes. Gateways take one from
 // nobody else, but those of release 0.4.0 took any locator, and a backup may hold such a one. So a root also covers
 // its cell's salt, which was drawn when no such gateway was left. The salt is no secret. It only could not be known in time.
 
@@ -29,7 +29,7 @@ func (s *Store) saltFor(ctx context.Context, inode uint64) (string, error) {
 
 // takesRoots reports whether this client may give a file a locator with a root.
 func (s *Store) takesRoots(ctx context.Context, inode uint64) (bool, error) {
-	if !s.client.IsAdmin() {
+	if !s.client.GivesRoots() {
 		return false, nil
 	}
 	salt, err := s.saltFor(ctx, inode)

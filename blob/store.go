@@ -205,7 +205,7 @@ func (s *Store) Fetch(ctx context.Context, file *meta.Attr) (*os.File, error) {
 func (s *Store) FetchTo(ctx context.Context, to *os.File, file *meta.Attr, meter Meter) (err error) {
 	if file.Digest != (meta.Digest{}) {
 		var o origin
-		o, err = ownOrigin(file)
+		o, err = s.originOf(ctx, file)
 		if err == nil {
 			err = s.copyChecked(ctx, to, o, file.Size, file.Digest, meter)
 		}
@@ -247,6 +247,22 @@ func ScratchCopy(data io.ReaderAt, size int64) (*os.File, error) {
 		return nil, err
 	}
 	return scratch, nil
+}
+
+// originOf is ownOrigin for a blob that is to be read. It opens a file whose locator is withheld, which the audit log records.
+func (s *Store) originOf(ctx context.Context, file *meta.Attr) (o origin, err error) {
+	file, err = s.located(ctx, file)
+	if err != nil {
+		return origin{}, err
+	}
+	return ownOrigin(file)
+}
+
+func (s *Store) located(ctx context.Context, file *meta.Attr) (*meta.Attr, error) {
+	if file.Locator != meta.WithheldLocator {
+		return file, nil
+	}
+	return s.client.OpenToRead(ctx, file, "")
 }
 
 // ownOrigin returns that of a file's blob.

@@ -17,7 +17,7 @@ const (
 )
 
 var (
-	// ErrNoStreams says that the client is no administrator, or that the file's cell has not been given the store.
+	// ErrNoStreams says that the client may give no roots, or that the file's cell has not been given the store.
 	ErrNoStreams = errors.New("this client cannot stream contents")
 	// ErrTooManyStreams says that a stream can begin only once another has been closed.
 	ErrTooManyStreams = errors.New("too many contents are being streamed")

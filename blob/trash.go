@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -93,19 +94,27 @@ func (in *inspection) checkTrash(ctx context.Context) error {
 // killed a blob put its record too, so a reading that begins after it was found dead meets that.
 // Only an orphan's comes later.
 func (k *collector) spareTrashed(ctx context.Context) error {
+	var mu sync.Mutex // the caller may hold k.mu
+	group, reading := errgroup.WithContext(ctx)
+	group.SetLimit(collectWidth)
 	for cell := range k.lineages {
-		err := eachTrashed(ctx, k.admin, cell, 0, func(t *meta.Trashed) {
-			k.Progress()
-			k.learnEnding(t)
-			o, isBlob := blobOf(&t.Attr)
-			if isBlob && k.garbage[o.name] && t.Deadline > k.gauges[cell].LeaseTime {
-				delete(k.garbage, o.name)
-				k.result.Trashed++
-			}
+		group.Go(func() error {
+			return eachTrashed(reading, k.admin, cell, 0, func(t *meta.Trashed) {
+				k.Progress()
+				o, isBlob := blobOf(&t.Attr)
+				mu.Lock()
+				defer mu.Unlock()
+				k.learnEnding(t)
+				if isBlob && k.garbage[o.name] && t.Deadline > k.gauges[cell].LeaseTime {
+					delete(k.garbage, o.name)
+					k.result.Trashed++
+				}
+			})
 		})
-		if err != nil {
-			return err
-		}
+	}
+	err := group.Wait()
+	if err != nil {
+		return err
 	}
 	return k.spareUnrecorded(ctx)
 }

@@ -106,6 +106,7 @@ func (c *cell) adminConn(gateway int) *grpc.ClientConn {
 
 // ask calls one gateway, on a connection of its own unless the client keeps one.
 func (c *cell) ask(gateway int, call func(api.CellClient) error) error {
+	defer c.hold()()
 	if conn := c.adminConn(gateway); conn != nil {
 		return call(api.NewCellClient(conn))
 	}

@@ -62,6 +62,7 @@ type cell struct {
 	unlinkedAt time.Duration
 	// dialTime is how long the first link took to make.
 	dialTime time.Duration
+	demand
 	choice
 	service   serviceClock
 	bypass    bypass
@@ -141,7 +142,7 @@ func newCell(client *Client, index int, to gateways) *cell {
 		client: client, index: index, gateways: to, patience: client.patience, credit: maxCredit,
 		calls: map[uint64]*call{}, cellSessions: map[*cellSession]struct{}{}, leases: map[uint64]*Lease{},
 		dial: to.dial, lacking: make(chan struct{}, 1), links: make([]*link, len(to.all())), dialling: make([]bool, len(to.all())),
-		choice: choice{hedgeCredit: hedgeGift}, refusedUntil: map[int]time.Duration{}, unlinkedAt: now(),
+		choice: choice{hedgeCredit: hedgeGift}, refusedUntil: map[int]time.Duration{},
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c
@@ -192,6 +193,7 @@ func (c *cell) add(router router, session *cellSession, r *meta.Request, done fu
 		repeatable: r.Session != 0 || !r.Op.ChangesTree(), concurrent: mayRunTwiceAtOnce(r),
 		router: router, startedAt: now(), group: c.client.group.Load(),
 	}
+	c.noteUse(k.startedAt)
 	k.serviceAtStart = c.service.read(k.startedAt)
 	c.calls[k.tag] = k
 	ready := true

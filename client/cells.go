@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"ledgerline/meta"
@@ -30,7 +31,7 @@ func (c *Client) cellNamed(name string) (*cell, error) {
 	return nil, fmt.Errorf("%w: there is no cell %q", meta.Invalid, name)
 }
 
-// learn connects to the cells of a list that the client does not have yet.
+// learn adds the cells of a list that the client does not have yet. None is dialled until it is used.
 // Cells are only ever added, and at the end.
 func (c *Client) learn(listed []CellConfig) {
 	c.mu.Lock()
@@ -39,14 +40,10 @@ func (c *Client) learn(listed []CellConfig) {
 	if c.closed || len(listed) <= len(cells) {
 		return
 	}
-	old := len(cells)
-	for _, config := range listed[old:] {
+	for _, config := range listed[len(cells):] {
 		cells = append(cells, newCell(c, len(cells), config.gateways(c.identity, c.preferred)))
 	}
 	c.known.Store(&cells)
-	for _, cell := range cells[old:] {
-		go cell.run()
-	}
 }
 
 // cellsIn reads the list that a gateway sends as api.KindCells.
@@ -67,21 +64,30 @@ type answer struct {
 
 // askAll sends a read to every cell. The channel yields each one's answer, and is then closed.
 func (c *Client) askAll(ctx context.Context, request *meta.Request) <-chan answer {
+	return c.askSome(ctx, request, allCells)
+}
+
+// cellChooser picks the cells to ask. It may wait.
+type cellChooser func(context.Context, []*cell) []*cell
+
+func allCells(_ context.Context, cells []*cell) []*cell { return cells }
+
+// askSome is askAll for the cells that are chosen.
+func (c *Client) askSome(ctx context.Context, request *meta.Request, choose cellChooser) <-chan answer {
 	cells := c.cells()
-	answers, relayed := make(chan answer, len(cells)), make(chan answer, len(cells))
-	for _, cell := range cells {
-		go func() {
-			reply, err := cell.do(ctx, nil, request)
-			answers <- answer{cell, reply, err}
-		}()
-	}
+	answers := make(chan answer, len(cells))
 	go func() {
-		defer close(relayed)
-		for range cells {
-			relayed <- <-answers
+		defer close(answers)
+		var asking sync.WaitGroup
+		for _, cell := range choose(ctx, cells) {
+			asking.Go(func() {
+				reply, err := cell.do(ctx, nil, request)
+				answers <- answer{cell, reply, err}
+			})
 		}
+		asking.Wait()
 	}()
-	return relayed
+	return answers
 }
 
 // hedgeAfter is how long a cell has to answer before the others are asked too.
@@ -91,10 +97,11 @@ const hedgeAfter = 250 * time.Millisecond
 func (c *cell) headStart() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.link == nil && c.dialError != nil || c.trouble >= lastingTrouble {
+	usual := c.client.siblings.headStart
+	if c.link == nil && (c.dialError != nil || c.awake && now()-c.unlinkedAt >= usual) || c.trouble >= lastingTrouble {
 		return time.Millisecond
 	}
-	return hedgeAfter
+	return usual
 }
 
 // untilDown is how much longer a cell may leave calls unanswered before it counts as down.
@@ -103,17 +110,19 @@ func (c *cell) untilDown() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	unserved, least := c.trouble, time.Duration(0)
-	if c.link == nil {
+	switch {
+	case !c.awake:
+	case c.link == nil:
 		unserved = now() - c.unlinkedAt
-	} else if !c.link.isSilent() {
+	case !c.link.isSilent():
 		least = hedgeAfter // it may be back
 	}
 	return max(min(c.patience, defaultPatience)*3/4-unserved, least)
 }
 
-// hedge returns the answer of first. But if that is slow or refused, it settles
-// for the first answer to a read, from any cell, that suffices.
-func (c *Client) hedge(ctx context.Context, first func(context.Context) answer, read *meta.Request, suffices func(answer) bool) answer {
+// hedge returns the answer of first, which begins in the given cell. But if that is slow or refused,
+// it settles for the first answer to a read, from any cell that is chosen, that suffices.
+func (c *Client) hedge(ctx context.Context, begins *cell, first func(context.Context) answer, read *meta.Request, choose cellChooser, suffices func(answer) bool) answer {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	awaited := make(chan answer, 1)
@@ -124,9 +133,9 @@ func (c *Client) hedge(ctx context.Context, first func(context.Context) answer, 
 		if awaited = nil; !isRefusal(best.err) {
 			return best
 		}
-	case <-time.After(c.cells()[0].headStart()):
+	case <-time.After(begins.headStart()):
 	}
-	for others := c.askAll(ctx, read); others != nil || awaited != nil; {
+	for others := c.askSome(ctx, read, choose); others != nil || awaited != nil; {
 		select {
 		case best = <-awaited:
 			if awaited = nil; !isRefusal(best.err) {

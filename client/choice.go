@@ -180,14 +180,16 @@ func (c *cell) endTrial(l *link, code meta.Code, at time.Duration) {
 	}
 }
 
-// winner returns a link that has passed in this race, if the one in use has failed or has taken over twice as long.
+// winner returns a link that has passed in this race, if the one in use has failed, has taken over twice as long, or has
+// left a ping unanswered. The last matters after a stall of the cell, which makes the other's trial long too.
 func (c *cell) winner() *link {
 	if c.nextRace == 0 {
 		return nil
 	}
 	own := c.link.trial
+	mute := c.link.silence > pingAfter+c.overdueAfter()/2
 	for _, l := range c.links {
-		if l != nil && l != c.link && l.trial.passed && (!own.pending || own.age > 2*l.trial.age) {
+		if l != nil && l != c.link && l.trial.passed && (!own.pending || mute || own.age > 2*l.trial.age) {
 			return l
 		}
 	}

@@ -78,7 +78,7 @@ func onNewBench(t *testing.T, gatewayCount int, test func(*bench)) {
 		b.cell = newCell(c, 0, gatewaysAt(make([]string, gatewayCount)))
 		b.cell.dial = b.dial
 		c.known.Store(&[]*cell{b.cell})
-		go b.cell.run()
+		b.cell.hold()()
 		<-c.linked
 		defer func() {
 			c.Close()

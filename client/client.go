@@ -10,7 +10,8 @@
 // A cluster of several cells is one tree. Each top-level directory lives in one
 // cell, and the client finds it (docs/operating/CELLS.md). The numbers of inodes and
 // leases are unique in the cluster. A rename or link from one cell to another
-// fails with meta.CrossVolume.
+// fails with meta.CrossVolume. A cell is dialled when it is first needed, and its
+// connections are closed when it has long been idle and no session is open there.
 //
 // # Errors
 //
@@ -26,6 +27,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -61,6 +63,8 @@ type Client struct {
 	caller atomic.Pointer[meta.Caller]
 	// linked holds a value once any cell has had a link.
 	linked chan struct{}
+	// latest is the cell that last gave a voted reply, or else the first that had a link.
+	latest atomic.Pointer[cell]
 	// reporting is held, before a cell's lock, by whoever runs callbacks.
 	reporting sync.Mutex
 	// pairing is held, before a cell's lock, to fill a frame, and to queue two calls that must share one.
@@ -71,7 +75,8 @@ type Client struct {
 	// gathering is set between Gather and Flush.
 	gathering atomic.Bool
 	// cache is nil until it is asked for. Its lock comes after reporting, and before a cell's.
-	cache atomic.Pointer[Cache]
+	cache  atomic.Pointer[Cache]
+	opener opener
 
 	// mu is held to change known, whose slices are never changed.
 	mu     sync.Mutex
@@ -79,15 +84,16 @@ type Client struct {
 	known  atomic.Pointer[[]*cell]
 
 	// These are used only among several cells.
-	homes  homes
-	trips  atomic.Int64
-	making chan struct{} // holds a value while a volume is being made
+	homes    homes
+	siblings *siblings
+	trips    atomic.Int64
+	making   chan struct{} // holds a value while a volume is being made
 	// offerTime is usualOfferTime, except in tests.
 	offerTime time.Duration
 }
 
 // Dial connects to a gateway of any cell, and gives up when ctx or the patience
-// ends. The client outlives ctx, and keeps trying the other cells.
+// ends. The client outlives ctx, and dials each other cell when it needs that.
 func Dial(ctx context.Context, config *Config, options Options) (*Client, error) {
 	identity, err := config.credentials()
 	if err != nil {
@@ -101,17 +107,38 @@ func Dial(ctx context.Context, config *Config, options Options) (*Client, error)
 	c.caller.Store(&caller)
 	c.known.Store(new([]*cell))
 	c.learn(config.Cells)
-	select {
-	case <-c.linked:
+	c.siblings = siblingsIn(family{c.Cluster(), config.Certificate})
+	cells := c.cells()
+	first := c.siblings.firstToDial(len(cells))
+	if c.awaitLink(ctx, slices.Concat(cells[first:], cells[:first])) {
 		return c, nil
-	case <-ctx.Done():
-	case <-time.After(c.patience):
 	}
 	defer c.Close()
-	first := c.cells()[0]
-	first.mu.Lock()
-	defer first.mu.Unlock()
-	return nil, first.unreachable()
+	cells[first].mu.Lock()
+	defer cells[first].mu.Unlock()
+	return nil, cells[first].unreachable()
+}
+
+// awaitLink dials the first of the cells, and twice as many each time that those seem to be down. It reports whether one has answered.
+func (c *Client) awaitLink(ctx context.Context, cells []*cell) bool {
+	ctx, cancel := context.WithTimeout(ctx, c.patience)
+	defer cancel()
+	for woken, began := 0, now(); ; {
+		first := cells[0].gateways
+		isQueueing := first.areAdmitting() || first.haveQueue() && now()-began < c.patience/2
+		if woken == 0 || !isQueueing {
+			for more := min(2*woken+1, len(cells)); woken < more; woken++ {
+				cells[woken].hold()()
+			}
+		}
+		select {
+		case <-c.linked:
+			return true
+		case <-ctx.Done():
+			return false
+		case <-time.After(min(c.siblings.headStart, c.patience/4)):
+		}
+	}
 }
 
 // Cluster returns the fingerprint that names the cluster. No rotation of keys

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,8 +28,29 @@ const (
 	maxHandshakes = 32
 )
 
-// handshakes holds a semaphore for each address.
+// handshakes holds a handshakeQueue for each address.
 var handshakes sync.Map
+
+type handshakeQueue struct {
+	turns chan struct{}
+	// movingUntil is a little after the latest that succeeded.
+	movingUntil atomic.Int64
+}
+
+func queueAt(address string) *handshakeQueue {
+	queue, _ := handshakes.LoadOrStore(address, &handshakeQueue{turns: make(chan struct{}, maxHandshakes)})
+	return queue.(*handshakeQueue)
+}
+
+// haveQueue reports whether this process has more handshakes for one of them than it may make at once.
+func (g gateways) haveQueue() bool {
+	return slices.ContainsFunc(g.all(), func(address string) bool { return len(queueAt(address).turns) == maxHandshakes })
+}
+
+// areAdmitting reports whether the cell has just taken a link from this process, so that one which is slow is only queueing.
+func (g gateways) areAdmitting() bool {
+	return slices.ContainsFunc(g.all(), func(address string) bool { return int64(now()) < queueAt(address).movingUntil.Load() })
+}
 
 // gateways is the way to one cell. The first address is the preferred one.
 type gateways struct {
@@ -69,11 +91,10 @@ func (g gateways) open(index int) (*grpc.ClientConn, error) {
 // dial opens a link, and waits until the gateway has answered a ping. A handshake that
 // has begun is finished even if it is no longer wanted, since the gateway has paid for it.
 func (g gateways) dial(ctx, wanted context.Context, index int, spare bool) (*link, error) {
-	entry, _ := handshakes.LoadOrStore(g.address(index), make(chan struct{}, maxHandshakes))
-	turns := entry.(chan struct{})
+	queue := queueAt(g.address(index))
 	select {
-	case turns <- struct{}{}:
-		defer func() { <-turns }()
+	case queue.turns <- struct{}{}:
+		defer func() { <-queue.turns }()
 	case <-wanted.Done():
 		return nil, wanted.Err()
 	}
@@ -86,6 +107,7 @@ func (g gateways) dial(ctx, wanted context.Context, index int, spare bool) (*lin
 		}
 		return nil, fmt.Errorf("%s: %w", g.address(index), err)
 	}
+	queue.movingUntil.Store(int64(now() + headStart))
 	return l, nil
 }
 
@@ -95,7 +117,7 @@ func (g gateways) link(ctx context.Context, index int, spare bool) (*link, error
 		return nil, err
 	}
 	config := g.tls.Clone()
-	config.NextProtos, config.DynamicRecordSizingDisabled = []string{api.BareProtocol, g.receipt.Load().String()}, true
+	config.NextProtos, config.DynamicRecordSizingDisabled = []string{api.BareProtocol, g.receipt.Load().String(), api.OpensMark}, true
 	if spare {
 		config.NextProtos = append(config.NextProtos, api.SpareMark)
 	}

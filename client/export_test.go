@@ -1,9 +1,11 @@
 package client
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"ledgerline/api"
 	"ledgerline/meta"
 )
 
@@ -70,4 +72,71 @@ func AskForSpare(c *Client, gateway int) bool {
 	first.mu.Lock()
 	defer first.mu.Unlock()
 	return first.mayDialSpare(gateway)
+}
+
+// Sockets counts a client's links, by cell.
+func Sockets(c *Client) (counts []int) {
+	for _, cell := range c.cells() {
+		cell.mu.Lock()
+		counts = append(counts, len(slices.DeleteFunc(slices.Clone(cell.links), func(l *link) bool { return l == nil })))
+		cell.mu.Unlock()
+	}
+	return counts
+}
+
+// HasUsed reports whether a client has ever begun to dial a cell.
+func HasUsed(c *Client, index int) bool {
+	cell := c.cells()[index]
+	cell.mu.Lock()
+	defer cell.mu.Unlock()
+	return cell.uses > 0
+}
+
+// LeaveIdle makes a client's last use of each cell seem long ago.
+func LeaveIdle(c *Client) {
+	for _, cell := range c.cells() {
+		cell.mu.Lock()
+		cell.usedAt = now() - longIdle
+		cell.mu.Unlock()
+	}
+}
+
+// Demand reports whether a watch or an order is using a cell's link, and whether the next upkeep would close that.
+func Demand(c *Client, index int) (isHeld, mayRest bool) {
+	cell := c.cells()[index]
+	cell.mu.Lock()
+	defer cell.mu.Unlock()
+	return cell.holds > 0, cell.isIdle()
+}
+
+// Receipt is where a cell's next handshake finds the one that it shows.
+func Receipt(c *Client, index int) *atomic.Pointer[api.Receipt] {
+	return c.cells()[index].gateways.receipt
+}
+
+// NeverHedge keeps a configuration's clients from taking a slow machine for a cell that is down. It comes before the first of them.
+func NeverHedge(config *Config) {
+	identity, err := config.credentials()
+	if err != nil {
+		panic(err)
+	}
+	siblingsIn(family{identity.Trust.Fingerprint(), config.Certificate}).headStart = time.Minute
+}
+
+// SetPatience changes that of a client which has no request under way.
+func SetPatience(c *Client, patience time.Duration) {
+	c.patience = patience
+	for _, cell := range c.cells() {
+		cell.mu.Lock()
+		cell.patience = patience
+		cell.mu.Unlock()
+	}
+}
+
+// HasSearched reports whether it is a client's turn to look for a name in every cell.
+func HasSearched(c *Client, name string) bool {
+	c.siblings.mu.Lock()
+	defer c.siblings.mu.Unlock()
+	t := c.siblings.turns[errand{name, true}]
+	return t != nil && t.client == c
 }

@@ -25,6 +25,7 @@ func FuzzGatewayFrames(f *testing.F) {
 		// It seems to have a sender already, and is not the cell's link, so no goroutine starts.
 		l := &link{frames: api.BareReader{From: bytes.NewReader(stream), MaxBodyBytes: 1 << 10}, sending: true}
 		l.ctx, l.cancel = context.WithCancel(t.Context())
+		c.awake = true
 		c.sweeping, c.sweeper = true, time.AfterFunc(time.Hour, func() {})
 		ended := map[uint64][]error{}
 		for tag := uint64(1); tag <= calls; tag++ {

@@ -94,6 +94,9 @@ func (v *treeView) Open(name string) (fs.File, error) {
 	var failure error
 	for deadline := now() + v.client.patience; ; {
 		reply, err := v.ask(meta.OpStat, name, meta.Follow)
+		if errors.Is(err, meta.AccessDenied) {
+			v.client.RecordDenial(v.ctx, name)
+		}
 		if err != nil {
 			return nil, viewError("open", name, err)
 		}
@@ -128,13 +131,16 @@ func (v *treeView) checkReadable(name string, attr *meta.Attr) error {
 
 func (v *treeView) open(name string, info *viewInfo) (fs.File, error) {
 	err := v.checkReadable(name, &info.attr)
+	if errors.Is(err, meta.AccessDenied) {
+		v.client.RecordDenial(v.ctx, name)
+	}
 	if err != nil {
 		return nil, err
 	}
 	if info.IsDir() {
 		return &viewDir{view: v, info: info}, nil
 	}
-	reader, err := v.read(&info.attr)
+	reader, err := v.read(&info.attr, info.name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, errors.New(err.Error()) // the file exists, although its contents are lost
 	} else if err != nil {
@@ -143,7 +149,11 @@ func (v *treeView) open(name string, info *viewInfo) (fs.File, error) {
 	return &viewFile{io.NewSectionReader(reader, 0, info.Size()), reader, info}, nil
 }
 
-func (v *treeView) read(file *meta.Attr) (ContentsReader, error) {
+func (v *treeView) read(file *meta.Attr, name string) (ContentsReader, error) {
+	file, err := v.client.OpenToRead(v.ctx, file, name)
+	if err != nil {
+		return nil, err
+	}
 	if ranged, is := v.contents.(RangedContents); is {
 		return ranged.Read(v.ctx, file)
 	}

@@ -40,6 +40,13 @@ func (h *homes) recall(name string) memory {
 	return h.cells[name]
 }
 
+func (h *homes) has(name string) bool {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	_, ok := h.cells[name]
+	return ok
+}
+
 // of returns the index of the cell in which a name is likely to be found, or -1.
 func (h *homes) of(name string) int {
 	if m := h.recall(name); m.taken {
@@ -87,8 +94,9 @@ func (c *Client) search(name string, silent *cell, as *meta.User) <-chan struct{
 func (c *Client) askOthers(name string, silent *cell, as *meta.User) {
 	ctx, cancel := context.WithTimeout(context.Background(), searchEvery)
 	defer cancel()
+	defer c.endTurn(errand{name, true})
 	var asking sync.WaitGroup
-	for _, other := range c.cells() {
+	for _, other := range c.worthAsking(ctx, name, c.cells()) {
 		if other == silent {
 			continue
 		}
@@ -98,7 +106,7 @@ func (c *Client) askOthers(name string, silent *cell, as *meta.User) {
 				return
 			}
 			if other.showsHome(ctx, name, entry) {
-				c.homes.note(name, memory{cell: other.index, taken: true, inode: entry.Inode})
+				c.noteHome(name, memory{cell: other.index, taken: true, inode: entry.Inode})
 				cancel()
 			}
 		})

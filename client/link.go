@@ -58,7 +58,9 @@ type link struct {
 	cutOff bool
 	// crowded says that the gateway wants the link back whenever it is a spare.
 	crowded bool
-	trial   trial
+	// answeredAll says that the gateway has ended it, and never took the calls that are in flight.
+	answeredAll bool
+	trial       trial
 	// left holds the tags of the calls that were in flight when another link took over.
 	left []uint64
 }
@@ -129,6 +131,9 @@ func (c *cell) take(l *link, kind api.Kind, body []byte) {
 	case api.KindCrowded:
 		l.crowded = true
 		c.giveBackSpares()
+	case api.KindFarewell:
+		l.answeredAll = true
+		l.cancel()
 	default:
 		l.cancel()
 	}

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// A client keeps every link that it has made, and makes a spare before it needs one. So a
+// A client keeps every link to a cell that it uses, and makes a spare before it needs one. So a
 // gateway's fault costs no handshake while calls wait, and a stall of the whole cell costs none at all.
 
 const (
@@ -33,7 +33,7 @@ const (
 	widenAfter = 5 * time.Second
 )
 
-// run keeps the cell linked until it is closed.
+// run keeps the cell linked until it is closed, or rests (idle.go).
 func (c *cell) run() {
 	c.search(0)
 	c.mu.Lock()
@@ -46,6 +46,9 @@ func (c *cell) run() {
 		case <-c.lacking:
 			c.search(rand.N(len(c.gateways.all())))
 		case <-upkeep.C:
+			if c.restIfIdle() {
+				return
+			}
 			c.upkeep()
 			upkeep.Reset(upkeepEvery/2 + rand.N(upkeepEvery))
 		case <-c.ctx.Done():
@@ -174,6 +177,7 @@ func (c *cell) keep(l *link) {
 		c.beginTrial(l, now())
 	}
 	signal(c.lacking) // a search may be waiting for just this
+	c.client.latest.CompareAndSwap(nil, c)
 	signal(c.client.linked)
 }
 
@@ -228,6 +232,9 @@ func (c *cell) upkeep() {
 		if l != c.link && l.trial.pending && at-l.trial.beganAt > deadAfter {
 			l.cancel()
 		}
+	}
+	if c.isPassing() {
+		return
 	}
 	if home := c.links[0]; home == nil {
 		c.beginDial(c.ctx, 0, nil)

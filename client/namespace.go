@@ -86,18 +86,23 @@ func (c *Client) list(ctx context.Context, path string, flags meta.Flags) iter.S
 			if err != nil {
 				break
 			}
-			for name, attr := range reply.Page.All() {
-				if !yield(Entry{Name: name, Attr: *attr}, nil) {
-					return
-				}
-			}
-			if !reply.More {
+			if !yieldPage(reply, yield) {
 				return
 			}
 			after = reply.Page.Last
 		}
 		yield(Entry{}, err)
 	}
+}
+
+// yieldPage reports whether there is a next page, and it is wanted.
+func yieldPage(reply *meta.Reply, yield func(Entry, error) bool) bool {
+	for name, attr := range reply.Page.All() {
+		if !yield(Entry{Name: name, Attr: *attr}, nil) {
+			return false
+		}
+	}
+	return reply.More
 }
 
 // GetXattr returns the value of an extended attribute.

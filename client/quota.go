@@ -19,6 +19,18 @@ func (c *Client) Usage(ctx context.Context, path string) (meta.Usage, meta.Vault
 	return reply.Usage, reply.Vault, nil
 }
 
+// UsageIn returns the Usage, Vault and Gauges of a directory in one cell, or with 0 of that cell's own root. It needs no other cell.
+func (c *Client) UsageIn(ctx context.Context, cell int, directory uint64) (*meta.Reply, error) {
+	k, err := c.cell(cell)
+	if err != nil {
+		return nil, err
+	}
+	return k.do(ctx, nil, &meta.Request{Op: meta.OpUsage, At: directory, Flags: meta.WithDetails})
+}
+
+// HasLostCount reports whether a figure of an account is no count. It then fills any limit.
+func HasLostCount(figure int64) bool { return figure < 0 || figure == meta.Uncounted }
+
 // SetQuota limits the files and bytes of a top-level directory. A limit of 0 is none.
 // Counting starts at the first call, so what the directory already holds needs SetUsage.
 func (s *Session) SetQuota(ctx context.Context, dir string, files, bytes uint64) error {

@@ -37,6 +37,7 @@ func (c *cell) answered(k *call, reply string) {
 	code := meta.Code(reply[0])
 	if !code.Refused() && code != meta.OutcomeUnknown {
 		c.hasAnswered.Store(true)
+		c.client.latest.Store(c)
 	}
 	if code == meta.Invalid && k.needs > meta.OldestRules {
 		// That answer left no retry record, so an earlier attempt may yet be ordered after a switch.
@@ -128,10 +129,12 @@ func (c *cell) fail(k *call, why error) {
 
 // recall gives up waiting for a call's attempt, and sends another at once if it may.
 func (c *cell) recall(k *call) {
+	if !k.link.answeredAll {
+		k.unresolved = !k.op.IsRead()
+	}
 	k.link.inFlight--
 	k.link = nil
-	k.unresolved = !k.op.IsRead()
-	if k.repeatable {
+	if k.repeatable || !k.unresolved {
 		c.send(k)
 	} else {
 		c.fail(k, meta.NoMajority)

@@ -269,10 +269,10 @@ func (t *trip) statRoot(ctx context.Context) (*meta.Reply, error) {
 
 // askAnyRoot reads the first cell's root, or another's if that is slow or down.
 func (c *Client) askAnyRoot(ctx context.Context, read *meta.Request) (*meta.Reply, error) {
-	a := c.hedge(ctx, func(ctx context.Context) (a answer) {
+	a := c.hedge(ctx, c.cells()[0], func(ctx context.Context) (a answer) {
 		a.reply, a.err = c.cells()[0].do(ctx, nil, read)
 		return a
-	}, read, func(a answer) bool {
+	}, read, allCells, func(a answer) bool {
 		return a.err == nil || a.err == meta.NotPermitted // which is about the certificate, and so alike everywhere
 	})
 	return a.reply, a.err

@@ -84,7 +84,7 @@ func (p place) components() []string {
 // cellByNumber returns the cell of a request that has no place, or of its subject's handle.
 func (c *Client) cellByNumber(s *Session, r *meta.Request) int {
 	switch {
-	case r.Op >= meta.OpMoves && r.Op <= meta.OpSetGauge, r.Op.IsCaching():
+	case r.Op >= meta.OpMoves && r.Op <= meta.OpSetGauge, r.Op.IsCaching(), r.Op >= meta.OpAudit:
 		return meta.CellOf(r.At)
 	case s != nil && usesHandle(r):
 		return s.cellOfHandle(r.Handle)

@@ -29,6 +29,8 @@ type CellStatus struct {
 	Voting int `json:"voting"`
 	// LoadPercent is how much of its capacity is in use: of its pace when it was last full, or else of its rated load.
 	LoadPercent int `json:"load_percent"`
+	// RoomBytes is about how much the median executor's disk has free beyond its reserve. It is nil if that is not known.
+	RoomBytes *uint64 `json:"room_bytes,omitempty"`
 	// Checkpoint is the last that was certified.
 	Checkpoint  uint64    `json:"checkpoint"`
 	WallTime    time.Time `json:"wall_time,omitzero"`
@@ -184,7 +186,7 @@ func cellStatusOf(name string, s *api.CellStatus) CellStatus {
 		Name: name, Stale: s.Stale, NotAnswering: s.NotAnswering, Leader: s.Leader, Epoch: s.Epoch, Round: s.Round, Voting: int(s.Voting),
 		Checkpoint: s.Checkpoint, LeaseTimeMS: s.LeaseTimeMs, Alarms: append([]string{}, s.Alarms...),
 		Trusted: s.Trusted, Quarantined: s.Quarantined, LostBelow: s.LostBelow, LoadPercent: int(s.LoadPercent),
-		Rules: meta.Rules(s.Rules), AttestedRules: meta.Rules(s.AttestedRules),
+		Rules: meta.Rules(s.Rules), AttestedRules: meta.Rules(s.AttestedRules), RoomBytes: s.RoomBytes,
 		Nodes: each(s.Nodes, nodeOf), Ejections: each(s.Ejections, ejectionOf), Unchecked: each(s.Unchecked, uncheckedOf),
 		Counters: Counters{
 			Reads: counters.GetReads(), Writes: counters.GetWrites(), Decisions: counters.GetDecisions(),

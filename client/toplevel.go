@@ -2,10 +2,30 @@ package client
 
 import (
 	"context"
+	"iter"
 	"slices"
 
 	"ledgerline/meta"
 )
+
+// ListRootOf yields all that one cell's own root holds above a name, forwards and strays included. It needs no other cell, and ends after an error.
+func (c *Client) ListRootOf(ctx context.Context, cell int, above string) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		k, err := c.cell(cell)
+		for after := above; err == nil; {
+			var reply *meta.Reply
+			reply, err = k.do(ctx, nil, &meta.Request{Op: meta.OpList, Name: after})
+			if err != nil {
+				break
+			}
+			if !yieldPage(reply, yield) {
+				return
+			}
+			after = reply.Page.Last
+		}
+		yield(Entry{}, err)
+	}
+}
 
 // HomeOf returns the cell that has a top-level name, or in which it would be made.
 func (b *Bulk) HomeOf(ctx context.Context, name string) (cell int, err error) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"math"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,15 +15,17 @@ import (
 
 // Gauges returns the figures of one cell's trash, and the room that the caller uses there.
 func (c *Client) Gauges(ctx context.Context, cell int) (*meta.Gauges, error) {
-	k, err := c.cell(cell)
-	if err != nil {
-		return nil, err
-	}
-	reply, err := k.do(ctx, nil, &meta.Request{Op: meta.OpUsage, Flags: meta.WithDetails})
+	reply, err := c.UsageIn(ctx, cell, 0)
 	if err != nil {
 		return nil, err
 	}
 	return reply.Gauges, nil
+}
+
+// TrashLimitOf returns how many bytes of contents a volume's trash may keep, or 0 if there is no limit.
+func TrashLimitOf(u meta.Usage, g *meta.Gauges) uint64 {
+	u.Unmark()
+	return cmp.Or(g.VolumeLimit, min(u.ByteLimit, math.MaxUint64/meta.TrashFactor)*meta.TrashFactor)
 }
 
 // Gauges is Client.Gauges, but outlasts a short outage.

@@ -19,6 +19,9 @@ func (c *Client) User() meta.User {
 // IsAdmin reports whether the client's certificate is an administrator's.
 func (c *Client) IsAdmin() bool { return c.caller.Load().Admin }
 
+// GivesRoots reports whether gateways take a locator with a root of piece hashes from the client.
+func (c *Client) GivesRoots() bool { return c.IsAdmin() || c.caller.Load().GivesRoots }
+
 // noteCaller has a link learn whom its handshake names, since the certificate's files are read anew for each.
 func (l *link) noteCaller(config *tls.Config) {
 	choose := config.GetClientCertificate

@@ -59,10 +59,20 @@ type home struct {
 // another shows the home just as well, unless it may be a stray.
 func (t *trip) find(ctx context.Context, name string) (home, error) {
 	c, read := t.client, &meta.Request{Op: meta.OpStat, Path: name, As: t.As}
-	found := c.hedge(ctx, func(ctx context.Context) answer { return c.followForwards(ctx, read) }, read, func(a answer) bool {
+	if !c.siblings.hints.has(name) && c.takeTurn(ctx, errand{name: name}) {
+		defer c.endTurn(errand{name: name})
+	}
+	cells := c.cells()
+	begins := cells[min(c.siblings.hints.recall(name).cell, len(cells)-1)]
+	follow := func(ctx context.Context) answer { return c.followHint(ctx, read) }
+	choose := func(ctx context.Context, cells []*cell) []*cell { return c.worthAsking(ctx, name, cells) }
+	found := c.hedge(ctx, begins, follow, read, choose, func(a answer) bool {
 		return a.err == meta.NotFound && a.cell.index == 0 || a.err == nil && a.cell.showsHome(ctx, name, &a.reply.Attr)
 	})
 	if found.err != nil && found.err != meta.NotFound {
+		if !isRefusal(found.err) { // as when the caller has stopped waiting, so the other cells may not have been heard
+			c.giveUpTurn(errand{name, true})
+		}
 		return home{}, found.err
 	}
 	h := home{cell: found.cell}
@@ -75,7 +85,7 @@ func (t *trip) find(ctx context.Context, name string) (home, error) {
 			seen.taken, seen.inode = true, h.entry.Inode
 		}
 	}
-	c.homes.note(name, seen)
+	c.noteHome(name, seen)
 	return h, nil
 }
 
@@ -92,6 +102,9 @@ func (c *Client) followForwards(ctx context.Context, read *meta.Request) (a answ
 	}
 	_, err := forwards.Follow(read.Path, 0, len(c.cells()), func(index int) (*meta.Attr, error) {
 		a.cell, a.err = c.cell(index)
+		if a.err == nil && index > 0 {
+			c.noteForward(read.Path, index)
+		}
 		if a.err == nil {
 			a.reply, a.err = a.cell.do(ctx, nil, read)
 		}

@@ -172,6 +172,7 @@ func (w *Watcher) awaitChange(ctx context.Context) (isQuiet bool) {
 	if err != nil {
 		return false
 	}
+	defer cell.hold()()
 	l := cell.presentLink()
 	if l == nil {
 		return false

@@ -72,3 +72,25 @@ One holds 64 KiB, so a run with more bad files than fit stops moving its checkpo
 The metrics are the console's, because a gateway would have had to read the namespace on its own account.
 
 `--resume` is not the default: somebody who has just damaged a file, and asks, expects all to be read.
+
+## Measured speeds
+
+These are two runs of 0.5.0 on a virtual machine of 32 AMD EPYC cores, which the command shared with a default cell (`ledgerline up`) and its folder store.
+`put`, `get` and `dd` read files that had just been written. Before `verify` and `cat`, the store was dropped from the page cache.
+That release neither synced each fetched file nor read each deposited one twice. Release 0.6.0 does both: on four cores of a busy machine, its `get` copies 2,800 to 4,300 small files a second, and that of 0.5.0 copies 8,300.
+
+| | Input | Measured | The disk alone | Aim |
+|---|---|---|---|---|
+| `find`; `du`; `ls -R` | 1,030,000 files | 1.7, 1.7; 1.4, 1.5; 1.5, 1.6 s | | 5 s |
+| `put` | 30,000 files of 1 to 9 KB | 6,100, 6,200 files/s | | At least 2,000, and at best 10,000 |
+| `get` | the same | 16,500, 18,000 files/s | | The same |
+| `verify` | the same | 43,000, 59,000 files/s | 16 `cat`s: 33,000, 52,000 | 80% of the disk |
+| `put` | one file of 1 GiB | 720, 820 MiB/s | `dd conv=fsync`: 300 to 1,750 | The same |
+| `get` | the same | 280, 1,010 MiB/s | The same | The same |
+| `verify` | the same | 1,000, 1,050 MiB/s | `cat`: 2,130, 2,100 | The same |
+| `put` | eight files of 256 MiB | 2,520, 1,800 MiB/s | Eight `dd`s: 1,460 to 3,620 | The same |
+| `get` | the same | 1,650, 2,300 MiB/s | The same | The same |
+| `verify` | the same | 2,370, 2,440 MiB/s | `cat`s: 2,930, 2,980 | The same |
+
+**A single large file misses the aim**, at about half of this disk's usual rate. One file is hashed by one core, so only several at once can fill a fast disk.
+With eight, `verify` meets the aim, and `put` and `get` are not shown to.

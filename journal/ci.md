@@ -130,3 +130,11 @@ Running that audit for one variant only would save about 200 s in all, or 6 s of
 ## Fewer seeds under the detector
 
 A run had grown to 38 minutes, and is bound by processor time: 57,600 s, of which the class `computes` took 35,900. The sweeps' 32 seeds under the race detector took about 6,000 of those. The simulator runs one thing at a time, so they now have 4.
+
+## A shorter `make test`
+
+On 4 cores there is one lane, so the cells run one after another. By `durations.txt` those alone took 97 minutes, counting 30 s for each of the 90 that it lacked, and the class `computes` 6,400 processor seconds.
+A plain `make test` now leaves out what is expected to take over 10 s, but for the variants' conformance and `TestActiveIsReplaced`. That is 224 of 2,882 tests, among them the simulator's sweeps and the cells that the table lacks.
+
+What is left is 12 minutes of cells, 1,550 s of timed tests four at a time, 830 processor seconds beside those, and perhaps 5 minutes of building. **The 25 minutes are that estimate, and were not measured.**
+A limit of 15 s would have added 7 minutes of cells, which is too near the aim of 30. CI gives `ALL=1`, with which the runner gets the same command line as before.

@@ -298,3 +298,66 @@ At low rates etcd answers reads sooner.
    ([journal](overlapped-sync.md)), would each save a little.
 4. **40,000 connections** on a real network, where a gateway's machine does not spend as much on its tunnel as on the gateway.
 5. **A load limit that learns** what the disk can do, in place of a fixed rating. It has since been [built](one-flow-controller.md), and not measured here.
+
+## Other figures of release 0.5.0
+
+They have not been measured since. Waits are in milliseconds, on 32 AMD EPYC cores unless more is said.
+
+| | Measured | Aim |
+|---|---|---|
+| Every sync 150 ms slower for 8 s, under `leases` at the rated load on a million files | None refused in two runs. The median write took 635 and 664, and the worst windows were 975 and 995. | None refused |
+| 6,000 idle watchers on one gateway, in `TestIdleWatchersReadLittleAndMissNothing` | 13 reads a second, in one run on two cores | Under 2,400 |
+| The machine loses a quarter of its processor time, at the rated load on a million files | No refusal or false ejection. The worst window was 54 on `leases` and 258 on a deep tree, in [one run each of an earlier build](the-stand-in.md#what-the-seats-waited-for). When the host withheld a third, one run on that tree refused 543,000 requests. | The load is carried |
+
+[ARCHIVE.md](../docs/using/ARCHIVE.md#how-fast) has the figures of `put`, `get`, `find`, `du` and `verify`.
+
+### Several sites, and slow links
+
+Five machines stood in three sites, with round trips of 30, 70 and 80 ms between them. A client, 10, 20 and 60 ms from those sites, sent 100 requests a second, half of them writes.
+The delays were emulated on one busy machine.
+
+| | Measured |
+|---|---|
+| The median wait, by where the leader and the client's gateway were | 47 to 88 |
+| The p99 | 80 to 165 |
+| No reply after the leader's site was cut off, in eight cuts | 640 to 850, and nothing failed |
+
+A site that is lost with two seats stops the cell for some seconds, until standbys have taken them. With 600 ms between monitors, simulated leases end up to 2 s late.
+
+Three machines had links of 20 Mbit/s, and one came back after missing 300,000 creates. At 200 requests a second, nothing failed while it caught up. The median wait went from 4.5 to 3.6 and from 2.3 to 2.9 in two runs, and the p99 from 14 to 59 and from 12 to 84.
+
+### Large files
+
+This is one run with a file of 10 GiB, on root's mount with a folder store and a `$TMPDIR` of 256 MiB. The cell, the mount and the client shared 4 cores of a busy machine, on which SHA-256 takes 0.9 s for each GiB
+([more runs, with 1 GiB](contents-by-ranges.md#figures)). JuiceFS was not run beside it.
+
+| | Time | Aim |
+|---|---|---|
+| `head -c 100`, with the blob not in the page cache | 15 to 22 ms | 100 ms |
+| The same, just after this machine has read the whole file | 1.9 s | 100 ms |
+| Writing it, 1 MiB at a time | 27 s | near SHA-256's 9 s |
+| `cat` | 19 s | near SHA-256's 9 s |
+
+### The cache
+
+`scripts/time-mount DIR` times tools on a tree of 415 files, six directories deep. These are medians of three runs on root's mount, with the whole cell
+on one machine of 32 AMD EPYC cores ([all the runs, and what limits them](mount-speed.md)). JuiceFS was not run beside them.
+
+| | Seconds | On 0.4.0 | Times as fast | Aim |
+|---|---|---|---|---|
+| `tar x` | 9.7 | 21.4 | 2.2 | 8 |
+| `ls -lR` | 0.65 | 41.1 | 63 | 30 |
+| `find -size +1G` | 0.21 | 3.8 | 18 | 30 |
+| `git status` | 0.33 | (7.5) | (22) | 30 |
+| `rm -r` | 1.5 | (8.1) | (5) | 8 |
+| 640 creates of 4 KiB from 16 threads | 1.2 | (7.1) | (6) | Twice JuiceFS on etcd |
+
+Figures in brackets are rough, since the older release was timed on six cores of another, busy machine.
+
+`go test ./test -run '^$' -bench CacheHolders` times a write in a directory that other clients have [cached](../docs/using/CACHE.md). These are milliseconds, on 4 cores of a busy machine.
+
+| Holders | Median | p99 | Aim |
+|---|---|---|---|
+| None | 2.4 to 2.6 | 7 to 9 | |
+| Four, all running | 8.6, 10.9, 13.5 | 18, 25, 34 | 20 more |
+| One that died just after its grant | 467, in one run of five writes | | 400 more |

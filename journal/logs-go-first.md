@@ -34,7 +34,7 @@ So the first minute flatters them by about half, and the earlier figures of the 
 | `rearrange` | 481; 528 | 3,812 | 25.8 |
 
 Ten further runs tried to explain the worst seconds. In nine of them the host withheld up to nineteen cores, and at least three of those refused requests, so they show nothing. The tenth was `sweep` on quiet processors.
-Its writes' p99 was 20 to 34 ms in each second until the lie, 81 in the second of the lie, and after the kill **the cell fell behind and refused requests**. A probe's syncs then took up to 131 ms, at only 210 to 330 MB/s. That is not explained.
+Its writes' p99 was 20 to 34 ms in each second until the lie, 81 in the second of the lie, and after the kill **the cell fell behind and refused requests**. A probe's syncs then took up to 131 ms, at only 210 to 330 MB/s. [The cause](a-cold-successor.md) was found later.
 
 - The second of a lie costs writes 70 to 130 ms in every run, and hardly touches reads. The device's flushes are slower then.
 - A killed executor took 8 to 10 s to open its store, on those starved machines. It took 2 to 4 before.

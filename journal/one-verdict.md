@@ -13,4 +13,4 @@ Now `internal/tools/health` judges, and the page adds only that it cannot hear i
 | External files, which no run can check | An alarm, which nobody could ever end. | A notice. Other unchecked paths are an alarm. Results of 0.6.0 do not tell the two apart, and give the notice. |
 | Whose alarm a bad file is | The first cell's, which keeps the set. | That of the cell in its inode number. A failed run, or a file that is only counted, is every cell's. |
 
-Left undone: an ejection's card does not name the successor, which the status does not carry, and the page has no totals, quotas or disks.
+The totals, quotas and disks, and an ejection's successor, came later: see [fullness-in-the-console](fullness-in-the-console.md).

@@ -2,6 +2,72 @@
 
 Somebody who wrote none of the product checks it against [the frozen list](../test/blackbox/PROMISES.md). Every run is counted, and none was repeated to get a pass.
 
+## 10 January 2027, release 0.7.0
+
+**No confirmed write was lost, and no new bug was found.** The list gained sixteen promises, for power cuts, S3, the audit log, receipts and rules 8, and the run `rated` checks twelve of them.
+`check-promises` checked 34,782,905 answers in 705 scenarios and faults, and called none of its 302 ejections false. Of the 164 promises, 91 held, 36 held in part, 4 were broken, 2 were not wholly run, and 31 have no check.
+Its runs at 120,000 operations a second were on 7bcde8fb, with 32 cores that others used too. The rest were on cec2ddb4, five at a time on 20 busy cores. The two commits differ only in S3, commands and the console.
+
+| Verdict | Promises |
+|---|---|
+| Broken by the limit P12, in `clock-stops` and `clock-in-doubt` | TIME5, TIME7, KEEP1 |
+| Broken as it is worded: one file's contents outlasted an emptied archive by 40 s (`contents --seed 266696`) | TRASH4 |
+| Not wholly run, for want of `lab-load`. All their other checks held. | B7, B10 |
+| New, and held | POWER1, OBJECT1, OBJECT2, AUDIT1, KEEP7 |
+| New, and held in part | OBJECT3, AUDIT2 to 4, PROOF1, KEEP6, ARCH8 |
+| Held in part | API17, USER10, SAVE2, SAVE6, CELL2, CELL7, TIME11, TIME12, FEED3, FEED5, KEEP5, BACK12, BACK13, MOUNT9, MOUNT10, LEAD1, HEDGE1, FLOW1, ARCH1 to 5, CACHE1 to 3, TRASH1, LARGE1, LARGE2 |
+| No check | OBJECT4, AUDIT5, KEEP8, API18, and the 27 of the check before |
+| Held | All others. No known bug's test was run, and those bugs stand. |
+
+TRASH4's likely cause of the day before is now shown by itself. A large file that a killed mount was reading kept its blob, one that it had closed did not, and `revoke` freed it. The manual says that such a file stays for an hour.
+In the run, readers were at the leftover's file in the seconds before a mount was killed. The check was left as it is, since ending all sessions would hide a live mount's leak too.
+
+`lab-load-failures` (seed 817832) had 120,009 operations and 53,304 expiries a second through twelve faults, and no refusal. Three votes were back within 2.05 s, and the worst window was 73 ms.
+`machines-release` took a cell of 0.6.0 forward, back and through the switch. Both old selftests were caught.
+
+### Power cuts
+
+Earlier cuts either shut ext4 down, which keeps whatever was written out without a flush, or ran at 5,000 writes a second at most. The stores now write out much that they do not flush at once.
+So `rated` gives each machine a disk that loses a random part of its unflushed blocks, and whose flushes hang for 5 to 200 ms before the cut. With disks that only pretended to flush, twenty of its checks failed.
+
+| Seed | Workload, and the rate offered | Audit log, S3 and receipts | Power cuts | Checks | Result |
+|---|---|---|---|---|---|
+| 21 | `ingest`, 120,000 | yes, with 6.7 million events | 3 | 9,695,065 | Held |
+| 22 | `deposit`, 120,000 | no | 3 | 9,783,529 | No violation. Our time limit ended it after the read-back, during `fsck`. |
+| 11 | `ingest`, 90,000, on 20 busy cores | yes, with 4.6 million events | 4 | 6,284,477 | Held |
+| 5 | `rearrange`, 2,000, four machines | yes | 9 | 653,101 | Held |
+| 4 | `ingest`, 9,000, executors of 256 MiB | no | 7 | 878,757 | One `retention`, by a wrong check |
+| 2 | `ingest`, 2,000 | yes | 5 | 301,543 | Held |
+
+The last three, and a first trial, were on four busy cores and earlier commits of the day. No store was spoilt. At the rated load, three seats voted again 9 to 18 s after all machines had booted.
+
+Seed 22 carried 120,000 a second up to its first cut. The rig made that cut 37 s late, for an unknown reason.
+**Seed 21 did not carry the rated load throughout, so it judges no promise of time.** The rig's disks and bridge take processor time too, and the host was saturated. The cell answered everything in 42 of its 135 seconds, and 65,000 a second on average with the outages.
+It also refused requests in spells with no fault. A healthy executor then lost its seat, and once `status` showed no three votes for 5.1 s. That looks like F1, and was not traced. So nothing here shows that a cell carries the rated load with its audit log on.
+
+### Checks that were changed
+
+| Check | What was wrong | Now |
+|---|---|---|
+| `retention` let a deposit be removed at its first end, even after an outage. | It was weaker than rules 8. | It also demands the period in lease time, to within the specification's second. |
+| `retention` took a refused rename over a deposit to mean that this was still retained. | The source lies in the vault too. In seed 4 the rename took 1.2 s, and the source had settled, as its refused removal shows. | It tries again if the settling time has passed meanwhile. No second reader has seen these two. |
+| The first trial of `receipt` wanted every file locked after a `put --receipt` that succeeded. | After an outage files settle late. `put` then warns, and the receipt claims no retention. | It repeats `put`, as the warning says, and holds the cell to what the receipt shows. |
+
+`blackbox local --seed 4177 --power`, whose seed had shown 17 false violations of `retention`, had none in four minutes.
+In a rehearsal on one core each, `attack-feed` (seed 449005) saw a gap of 1.3 s while its programs were being rebuilt, and `caches` (596124) gave no verdict. Both held on four cores, with other seeds.
+
+### By hand, once each
+
+A locked object resisted root's `mv`, `rm --override`, `ln` and `xattr`, a copy onto it, and an exempt prefix. `chmod --override` and `chown --override :GID` worked on it, and shortened nothing. Another user's key and a revoked one were refused.
+A receipt failed with each of 150 flipped bits, and with a line left out or doubled. `audit verify` named an altered and a missing segment, and `history` showed the missing one as a gap. `store set` refused a copy that lacked an open upload's part.
+
+### Not checked, and leads
+
+- `lab-load` and `many-leases` were not run. Nor were S3 or the audit log with a bucket store, several cells or a liar, a full backlog, or a receipt after a rotation of keys.
+- No power cut met a store of over about 3 million files, a full disk at the rated load, or a file system other than ext4. No block was torn within its 4 KiB.
+- After `hold -r` on a bucket with an open upload, completing that stored the object and answered 503, "the cell did not answer". By the code it does so on each try until the hold is lifted.
+- In seed 4 the restarts took 9, 12, 16, 21, 23 and 21 s, on starved cores. That fits the lead that each restart replays more than the last.
+
 ## 9 January 2027, commit cdc70955
 
 `make check-promises` ran once on 32 nearly idle cores. It checked 43,471,877 answers in 677 scenarios and faults, and none of its 304 ejections was false.

@@ -193,3 +193,27 @@ These failed once, at a load average of 240 to 320 on 32 cores, and then passed 
 - `TestSixReadersLeaveASeventhALock`
 
 Those that were read showed writes that ended as `OUTCOME_UNKNOWN`, a cell with no majority, and one healthy executor overtaken as late. Starvation is the likely cause, as in F1 and J86, but that was not proved.
+
+## After the audit log and dialling on use
+
+- `TestCallsThatWaitWhileACellIsAddedAreRouted` failed in 3 of about 700 runs. Its write that should not have run could run: a hung test gateway passed it on as it was killed, or took it just before it hung. With both closed, 3,200 runs passed. No assertion changed.
+- `TestABareClientThatDoesNotReadIsBoundedAndDelaysNobody` failed whenever it took over a second. Its client did not say that it opens files, so the gateway asked the cell each second whether opens are recorded, and the test counted those calls. The client now says so.
+- `TestACellThatCannotKeepUpStaysWhole/unequal_seats` had its slow holder overtaken once, at a load average near 250 and with syncs of over 200 ms. On an idle machine it then passed 48 times, and 48 times before [the change to the floor](refusals-that-feed-themselves.md). **It is not mended.** It may be F2a, or that change may notice an overload later when syncs stall.
+  The simulator has since shown it (F2g). With the test's speeds, and a read beside each write, the slow holder is behind for 0.5 to 3.1 s while syncs are up to 25 ms slower, and is overtaken in 1 run of 9.
+  With syncs 50 to 200 ms slower it is behind for 2.4 to 4.6 s, and is overtaken in 5 of 9. By reading, the window holds two delays of the faster seats' work, which is four of the slow one's, and a shortfall is believed only after three.
+- `TestTheHeaviestNameIsRefusedFirst` lost 31 light writes of 240 once in 10 runs, on two cores that other cells shared. Light writes wait 1.2 to 2 s there. In the simulator they wait 0.7 to 1.6 s as the flood begins, and none was refused in 54 runs. It is probably F4b.
+- The S3 model's test failed in 2 of about 16 runs. One was the driver's fault, and the other's output was lost. 19 runs have passed since.
+- `TestOverloadIsRefusedAndEjectsNobody` once saw no refusal, on an idle machine: the cell did all 360,000 writes of its three bursts in under 3 s. The flood now goes on until something is refused, for at most the 40 bursts of its long form. Its assertions are the same.
+- `TestShortBacklinksCannotFailAnAdministratorsCallsByNumber` ran out of time, and the test was right. The archiver that `up` now runs asks for a log every 5 s, so a lone user always had company, and was held to her pace. An administrator's `Audit` read is now no work. While a log is on, the archiver's other requests still are.
+
+## A tie that came and went
+
+`TestAnOperatorCanAcceptAHistoryThatIsTied` failed once in CI, and not in 80 repeats. Its log showed that `rebuild --distrust` had been carried out as a plain rebuild, and that a write was confirmed after the alarm of a tie.
+
+A tie was worked out afresh for each entry, and a replay under way counted as if it might agree with the seats. So when a further copy was recalled, the tie ended until that copy had replayed, and then began again.
+Writes went on over the damage for that moment, and the operator's order lost its meaning. The test met it only if that copy happened to be behind.
+
+A tie now stands until the replays have really outweighed it. The cost is that writes wait for the recalled copy's replay, in a cell that had stopped them already.
+A second reader found one more cost. If a liar backs a seat that was rightly outvoted, and an honest replayer is unheard for a moment, the tie that this begins now lasts until the replays end.
+That takes two faulty variants, and ends by itself. The refusal below lasts at most 30 s for each recall, and a copy is recalled three times. With four copies that kept returning and crashing, it came to 349 s in all.
+An alarm without a tie also ends when a copy returns to replay. `--distrust` is then refused with that reason, and no longer taken for another order. Both have tests on the monitor's control, which failed before.

@@ -1,6 +1,6 @@
 # The model of S3
 
-An S3 front end is planned over the mount's namespace. None exists yet. Its model came first, in `internal/lab/s3model`, so that the front end is
+[The S3 front end](s3-front-end.md) serves the mount's namespace. Its model came first, in `internal/lab/s3model`, so that the front end is
 judged by something that was not fitted to it. This page is the contract. Four sentences were fixed beforehand: a lock is the cell's retention or hold; an
 object gets its name only when whole, durable and locked as asked; a condition, checksum or lock header is honoured or refused; and the users' front end holds no administrator's key.
 
@@ -9,7 +9,7 @@ object gets its name only when whole, durable and locked as asked; a condition, 
 The first that applies wins. S3 documents no order, so this one puts first what is cheapest to learn.
 
 1. An access key that is nobody's: `InvalidAccessKeyId`.
-2. The form of the request, in the order of `malformed` in `form.go`. A key of over 1,024 bytes is `KeyTooLongError`. One with an empty, `.` or `..` name, a name of over 255 bytes or that
+2. The form of the request, in the order of `malformed` in `form.go`. A key of over 1,024 bytes is `KeyTooLongError`, unless another program has made its path, which the model leaves out. So is one of over 255 names, of which the model has only one that is also too long. One with an empty, `.` or `..` name, a name of over 255 bytes or that
    begins with `.ledgerline-`, a NUL, or bytes that are not UTF-8 is `InvalidArgument`, in reads too. So are contents or an upload for `a/`. A write's `If-None-Match` other than `*` is `NotImplemented`.
 3. `NoSuchBucket`. Then `AccessDenied` if the caller may not read the bucket, or may not write it and the call writes. Then `InvalidArgument` for a version other than `null` in a plain bucket.
 4. The locks asked for: `InvalidRequest` in a plain bucket or on `a/`; `AccessDenied` for a hold from a user; `InvalidArgument` for a past date; `AccessDenied` beyond the longest term.
@@ -22,7 +22,7 @@ The first that applies wins. S3 documents no order, so this one puts first what 
 
 | Subject | Decision |
 |---|---|
-| Buckets | CreateBucket makes a private one. Repeated by its owner it succeeds if Object Lock is as asked, and is otherwise `BucketAlreadyOwnedByYou`. ListBuckets shows the caller's own. Only the owner or an operator deletes one or sets its default, and only an operator deletes a vault. Uploads do not keep a bucket from being deleted. They end with it, and a refused delete ends none. |
+| Buckets | CreateBucket makes a private one. Repeated by its owner it succeeds if Object Lock is as asked, and is otherwise `BucketAlreadyOwnedByYou`. ListBuckets shows the caller's own. Only the owner or an operator deletes one or sets its default, and only an operator deletes a vault. Its owner's uploads end with it, and a refused delete ends none. Another user's upload keeps it, and any keeps a vault. |
 | Users | New files and directories take the bucket's permission bits. An operator's objects belong to the bucket's owner, who could not read them otherwise. An upload is its maker's. Only an object's owner or an operator sets its retention. A user's bypass lifts nothing, so the lock refuses her. |
 | Marked directories | `a/` is an empty object with metadata and tags, but no version and no lock. Deleting it makes the directory implicit. `DELETE a/` also removes an empty directory that the mount made, which nothing else in S3 could. |
 | Implicit directories | A delete, and a write that is refused, prune them before they answer. So a directory must be born with its sign of being implicit. Those that the mount made stay. |
@@ -55,7 +55,7 @@ symlinks, hard links, renames of directories or between buckets, `chmod`, holds 
 
 Implement `Driver`. For each history set up `NewWorld(prefix, 5<<20)` with a new prefix, then call `Run` and `Check`. Turn the SDK's retries off. Show only that prefix's buckets in ListBuckets.
 Remember each continuation token by the last name of its page, and send it when `After` is that name. Give a HEAD's status as `OfHead` says. Make the mount's files with the bucket's bits.
-`ErrUndecided` is no pass. The mount's errnos are in Linux's order as we read it, and **have not been compared with a real mount**.
+`ErrUndecided` is no pass. [The front end's entry](s3-front-end.md#where-the-model-was-wrong) says what a real mount and a real tree showed to be wrong here.
 
 ## How it was checked
 

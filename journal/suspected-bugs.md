@@ -4,6 +4,12 @@ Those who made or tested the fixes after 0.5.0 saw these by reading, unless a li
 Each is to end as fixed, as a [known issue](../README.md#known-issues) with its test, or as [no bug](#tried-and-no-bug). Each bug's file in [bugs/](bugs/) also says what remains of it.
 Those on the client and the gateway have [their own file](bugs/leads-on-the-client.md).
 
+## Shown on real processes, and still without a test
+
+- **Pairs of stalls still slow a resync at first.** A machine with no part in it began to stall twice for 0.1 s, every 1.9 s. A rebuild that takes 5 s then took 39, and 5 once the gauge knew the jitter.
+- Nine writes without a session, to healthy volumes, ended as `OUTCOME_UNKNOWN` while another cell was down. A stale memory of their home is the likely cause.
+- **S3.** A repeated delete of a path of over 1,024 bytes is `KeyTooLongError`, so a client that has lost the first answer sees a refusal. A PUT 253 directories deep took 24 s on a very busy machine, since each is made by itself.
+
 ## Remainders of fixed bugs
 
 - **Mount.** `ESTALE` remains in narrow cases of [RW7](bugs/RW7-thousands-of-moves.md) and [RZ3](bugs/RZ3-a-rename-of-hidden-contents.md). A reader's handle whose `Open` had an unknown outcome lasts as long as the session.
@@ -21,16 +27,17 @@ Those on the client and the gateway have [their own file](bugs/leads-on-the-clie
 
 ## Not tried, or not traced
 
+- **S3's deletion of a bucket.** Another user's upload that has no part yet, and whose directory the owner may not read, is taken for a leftover and removed. An upload that a failed deletion has set aside is not found once the bucket has another owner.
+  With several cells, each upload that is set aside outside the first cell leaves a forward there, and needs that cell.
 - **Mount.** A link, rename and unlink in the root once stalled for over 5 s on a busy machine. On an emulated Linux 6.1, at a load of 500, `TestMappingsOnTwoMountsShareAPageUnderLocksOnRanges` once hung for nine minutes. Its locks were not tried across an `admit` that loses writes.
 - **Vaults.** A client whose clock is fast by the settling time may delay settling at each `put`. `undelete` of a directory may bring back a broken part, and lock it. `put` may not seal a broken deposit that a directory's hold has frozen. `tar x` into a vault failed once at a load of 490, and never in 160 repeats.
 - **Commands.** `status` leaves out the trash of a cell that is slow. A data disk that was out of inodes raised no alarm. `get` was seen to exit 1 beside jobs that remove files. `cert revoke` was seen to fail during a rolling upgrade.
 - **Recovery.** A moved executor's old folder was seen under its plain name, beside the present one. A rolling upgrade under load with no standby left three spans of unchecked rounds. One run of the outside check with power cuts, on an overloaded machine, had six violations of feeds; they fit K30e, but no control was run.
-- **Executors.** One that was cut off for over 10 s may call itself stranded if the first peers that it reaches were rebuilt meanwhile. Several on one machine may count on the same free room for a second store. A follower whose disk hangs may gather snapshots without bound.
+- **Executors.** One whose engine hides a bad sector behind a panic, [only after 5 s](bugs/a-sector-that-is-met-late.md), would not be rebuilt. One that was cut off for over 10 s may call itself stranded if the first peers that it reaches were rebuilt meanwhile. Several on one machine may count on the same free room for a second store. A follower whose disk hangs may gather snapshots without bound.
 - **Leases.** A session that is older than the rounds which an `admit` loses is not told of a lease that was granted in them, until it renews. A lease can be lost by a client that needs over 1 s beyond its term to reconnect, or by a gRPC program that floods the connection by which it renews. With every disk taking 0.45 s to flush, a session of 3 s that was kept alive ended in one run of two.
 - **Clocks.** A cell that has followed fast clocks by under a minute stays ahead for up to 33 hours, with no alarm.
 - **Moves and dissents.** With three monitors, if one's machine dies in the round before another's move is committed, no `deploy` may change the cell until it is back. A log that is held for a dissent may make a small disk refuse writes.
 - **Seen or read while rules 8 were tested.**
-  - `status` on a freshly sown cell listed "rounds 1 to 0" as unchecked. By the code, any import whose third variant is slow can note that empty span.
   - By the code, a log of rules 5 that 0.6.0 recovered and never started is refused as "rules 1005", without the step.
   - A `verify` that fails through a dangling symlink to the cluster's store raises no alarm, by the code.
   - An empty part of a deposit is finished by `chmod 0` and another `chmod`, since it then looks like GNU tar's placeholder.
@@ -57,7 +64,13 @@ A tester cut the power 59 times under load, on real file systems with a volatile
 
 - The disk's reserve (`warden/room.go`) does not follow the larger buffers. At the rated load a minute of changes that are not yet in a store's files may overrun it.
 - With a restart every 10 to 40 s, some copies' oldest mark stood still for about 100 s. Each restart then replays more than the last.
-- `blackbox local --seed 4177 --duration 5m` reports 17 violations of `retention`. Each that was traced is a vault's deposit after an outage. The checker demands its first end, which rules 8 put off by the outage (`test/blackbox/retention.go`). Until it knows that, `make check-promises` will fail.
-- After a kill, one run of `sweep` at the rated load fell behind and refused requests ([logs-go-first](logs-go-first.md)).
 - On an overloaded `rearrange`, 15 to 74% of the answers are errors, before the recent changes too. It was not traced.
 - A store that is sown or imported is written in the old format, since it hears of no rules until its first checkpoint.
+
+## From the last checks of 0.7.0
+
+- After `hold -r` on a bucket with an open upload, completing the upload stores the object but answers 503.
+- With no schedule, verifying any one file resets the clock by which `verify` is overdue. A `VERIFY_OPTIONS` without `--every` has the timer verify without end. Both are by reading.
+- While a directory is being listed, a seat's link that drops packets passes for a queue. If another seat is then killed, all calls stall for 0.15 s, where they stalled for 0.03.
+- Those two faults also fail 10 to 25 calls in flight with `NO_MAJORITY` or `OUTCOME_UNKNOWN`, with or without listings.
+- The limit on large replies binds small calls too. At a gateway 150 ms away, beside 64 listings, their median rose from 188 to 235 ms.

@@ -25,3 +25,17 @@ The README came to about 600 words, and a mount's user or an operator reads far 
 - BACKUP.md's first commands left out the copy of the content store, without which a restored cluster has no contents.
 
 The README's mount and vault, a backup and its restore, a deployment of three wardens on loopback, and a recovery with one machine replaced were then run as the pages give them. That was done by the pages' author, so it shows that the commands work, and not that a stranger can follow them.
+
+## Shortening it for 0.7.0
+
+The known issues had grown to four fifths of the README again. ARCHITECTURE.md had become a list of thresholds, and PROMISES.md an index of tests.
+
+| Page | Words before | After | Where the rest went |
+|---|---|---|---|
+| README, without the known issues | about 700 | 600 | |
+| Its known issues | 70 rows | 14 | Every other row is in `docs/KNOWN-ISSUES.md`, word for word. What has no test is in [seen-once](seen-once.md). |
+| CHANGELOG.md | 8,900 | 1,600 | The smaller breaks of 0.7.0 are in UPGRADING.md. The fixes and breaks of 0.5.0 and 0.6.0 are in the changelog of 0.6.0, which whoever upgrades from those must install anyway. |
+| ARCHITECTURE.md | 7,400 | 2,500 | [mechanisms](mechanisms.md) |
+| PROMISES.md | 7,500 | 3,200 | Rows were merged, and those about internal steps dropped. Commit 480df452 has the last index of tests. What the tests do not show is in TESTS.md. |
+
+The cost is that nothing now ties each promise to a test's name. The tour was run from the README's own code blocks, by its author, as root.

@@ -88,3 +88,26 @@ One of 100 s after the mends lost nothing either: 10,560 blobs removed, 15 fault
 
 `undelete` also gave equal trees into a vault and after an import. Release 95de1ea's `collect`, with and without `--accept-loss`, refused the store, and its `store set` a copy.
 Its `store set --incomplete` accepts an empty folder, which has no marker. That deletes nothing.
+
+## Measured speeds
+
+These are single runs on eight cores of a busy machine, with `up --standbys 1 --executor-memory 512MiB`, a folder store, and 100,000 files of 200 bytes.
+
+| Step | Time |
+|---|---|
+| `rm -r` | 4.2 s |
+| `collect`, as a sweep that keeps them all | 9.4 s |
+| `undelete`, killed after 4 s and run again; the tree is then equal under `diff -r` | 4 + 29 s |
+| `collect` of 1,000, beside 100,000 unexpired records | 1.4 s |
+
+The time of `collect` does not grow with the archive, unless it sweeps. Two such cells shared six cores of a very busy AMD EPYC machine, and were timed in turn.
+For each run, 1,000 files were added by `put` and removed by `rm -r`, and their period of 20 s had passed.
+
+| `collect` of | 100,000 files | 1,000,000 files |
+|---|---|---|
+| nothing | 0.11 s | 0.09 s |
+| 1,000 dead blobs: the median of five runs, and their range | 0.44 s (0.27 to 0.66) | 0.31 s (0.28 to 0.61) |
+| 100,000 dead blobs | 23 s | |
+| nothing, as a sweep | 10 s | 63 s |
+
+A log of 1,000 lines of 1,000 bytes, each synced on a mount, took 476 MiB in the trash. That grows with the square of its length.

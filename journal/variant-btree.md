@@ -434,6 +434,48 @@ Until a cell has switched to rules 8 there are no patches, and a commit once a l
 **Plans and the serial stage were profiled again, and hardly changed.** On `rearrange` (*busy*), reads of leaves were two fifths of a plan, and descents through directories a quarter. No function of `Apply` stood out.
 A plan now keeps the way to where a stale path breaks, which it used to find twice. That is work which grows under overload, but its gain was not measured.
 
+## The audit log
+
+It was written from the text alone, and the suite passed at the first run. The store's format is unchanged.
+
+| Part | Choice | What lost, on paper |
+|---|---|---|
+| Events | They are those of the bill, which now point to their inode and its former record. Each is encoded once the write has succeeded, so a late refusal has nothing to take back. | A second list beside the feeds' |
+| Their order | Each task has a *trail* of bytes. A write that ran in a lane joins the round's trail at its turn, so lanes work with the log on. | |
+| Refusals | The subject or place is searched for again, which finds the same, since nothing has changed. | Every search noting how far it came, which all writes would pay for |
+| Pages | They are in the tree as one group, like the trash, so a reply takes one range. | A lookup for each, of which a reply may have 1,000 |
+| Trimming | A branch of trimmed pages counts as hollow, and is drained at once. It has about 24 records, so their deletions would never have reached a load, and the disk would never have come free. | |
+
+The gate ran `ingest` with opens recorded and nothing trimmed, beside the same program with the log off, at 50,000 a second each (*busy*).
+An operation took 31.9 and 32.0 µs against 30.6 and 30.3, with the generator's share. `Apply` took 8 to 9% more processor time, and the serial stage's busy share rose by 14 to 16%.
+
+## The host's audit undid the loose changes
+
+In a cell's profile, 10 to 14% of a standby was the gathering of loose changes, called from `Scan`. The audit asks for a little of a range without an end at every checkpoint, and any such range was taken to need them.
+So they were put in order at once, which is what they are loose to avoid. The gate has no audit, and had never shown it. A scan now gathers only when it comes to a loose table.
+
+The gate's checkpoints were recorded for 20 s, and replayed at their own pace into a standby with an audit's three scans after each. The programs ran at the same time, on huge pages.
+These are processor seconds, from three runs (*busy*). The first two workloads had a million files, and `rearrange` four million.
+
+| Each on top of the one before | `leases`, 100,000 a second | `ingest`, 90,000 | `rearrange`, 50,000 |
+|---|---|---|---|
+| Before | 3.83, 3.65, 3.34 | 2.71, 2.98, 2.68 | 1.94, 2.11, 1.97 |
+| A scan gathers only at a loose table | 3.44, 3.15, 3.10 | 2.69, 2.75, 2.57 | 1.76, 1.99, 1.83 |
+| A standby drops ended timers without putting their bin in order, and asks ahead for sessions too | 3.18, 3.00, 2.79 | 2.63, 2.67, 2.42 | 1.76, 1.94, 1.85 |
+
+**The aim was a third less for seats too, and nothing that was tried gained there.** Run alone and on huge pages, `Apply` took 3.1 µs an operation on `leases` and 2.9 on `ingest`, where 2.5 is wanted. After its prefetches, no function has more than 5% of it.
+The rows for a seat are one pair of gates each, side by side (*busy*).
+
+| Not kept | Result |
+|---|---|
+| A cache of the blocks that queries read twice, in memory that the buffers cannot use (914ff9e0, "btree: cache the blocks that queries read again") | 24.7 to 24.9 µs an operation on `leases`, and 54.0 to 54.1 on `rearrange`. On `leases` the system calls fell from 0.83 to 0.50 s, but fetching as a whole went from 2.07 to 2.16 s. The guess that the call was the cost was wrong: copying 4 KiB of cold memory seems to cost as much here as in the kernel. |
+| An atlas four times as large | `rearrange` took 52.5 µs with either. Plans went from 11.2 to 10.2 s, and the collector from 0.6 to 0.9. |
+| Room in a stock for a rename's two paths, and a search for the last slash a word at a time | 55.2 to 55.3 µs on `rearrange` |
+| A standby asks for the next eight branches' buffers ahead | From 12% less to 15% more, in six pairs |
+| It hashes 32 keys before it sets their bits in a filter | 1 to 13% less in seven pairs, and 5 and 51% more in two |
+| Buffers' logs are not cleared when they are made | 1% less on `leases`, and 5% more on `ingest` |
+| More spare room in a cache that is far from its limit | 2% more for a standby on `rearrange` |
+
 ## What went wrong
 
 The suite passed at the first run, and the gate then made a listing panic. A fence between two directories can be shorter than a key's number,

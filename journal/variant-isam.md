@@ -405,3 +405,44 @@ Nothing was changed for it. Rounds and reads were recorded at up to 70,000 a sec
 | `rearrange` | 7.7, 7.2 | 4.3, 3.9 | 5.9, 5.4 | 4.3, 4.1 | 0.8, 0.8 |
 
 The aim of 2 µs for the serial stage is missed. Its profile is flat but for asking for memory, which is a quarter. Under `rearrange`, following the atlas and reading pages each take about a quarter of the plans, and listings nearly all of the reads.
+
+## The audit log
+
+Its record is one more live table. Its pages are a paged table with the trash's form, since pages of 4 KiB would pad a row of 8.2 KB by half. It counts as ranged, so that trimmed sections are soon rewritten and free the disk.
+A draft notes its events, and they are written after the last refusal and before the effects. Each inode then has its old record and its new node, and nothing has to be taken back.
+
+The figures in this section and the next are from the gate with 2 million files, a heap of huge pages and a warm page cache (noisy). Two programs ran side by side on four cores, once, for 15 to 25 s:
+`rearrange` at 30,000 a second, and the others at 50,000. Rounds were 5 ms apart, to be about as full as at the rated load. The whole process includes the generator, and agrees to about 2% between equal programs. A stage's share of a profile agrees only to 10%.
+
+| With opens recorded and nothing trimmed | The process, µs an operation: off, on | The serial stage's share: off, on |
+|---|---|---|
+| `ingest` | 23.9, 25.0 | 0.44, 0.51 |
+| `rearrange` | 42.4, 45.6 | 0.48, 0.61 |
+
+Under `ingest` two thirds of writing an event was waiting for the directories of its way. Copying the path from the call instead (commit c462d07e) gained 2 to 3% of the serial stage, which is within the noise, and was reverted.
+
+## A shelf of pages
+
+Reading pages that the kernel already had was about a tenth of the variant's time. The store now keeps a page that is fetched twice, checked and ready to search (`store/shelf.go`).
+It takes a thirty-second of the memory, and borrows what the resident tables have not claimed. That leaves all the shares together at one half.
+
+| µs an operation: before, after | Plans | The process |
+|---|---|---|
+| `rearrange`, 4 GiB | 9.9, 8.5 | 38.7, 37.4 |
+| `leases`, 4 GiB | 5.3, 4.1 | 23.3, 22.0 |
+| `ingest`, 4 GiB | 4.5, 3.3 | 22.6, 22.5 |
+| `rearrange`, 512 MiB, where the shelf holds an eighth of the store | 8.8, 8.9 | 34.8, 34.3 |
+| `ingest`, 512 MiB | 5.3, 5.0 | 25.5, 25.2 |
+| `ingest`, 128 MiB | 4.9, 4.7 | 22.6, 22.4 |
+
+So plans gain 14 to 26% while the shelf can hold the store, and a much larger store neither gains nor loses. With rounds 1 ms apart, the process gained 1 to 4% at 4 GiB.
+The rows include a second change: a listing's plan no longer seeks in resident areas or pending rows. By itself that took those plans from 0.42 to 0.27 µs an operation under `rearrange`, and from 0.16 to 0.09 under `leases`.
+
+| Tried by itself, and not kept | Result |
+|---|---|
+| The lookahead asks for a page's place on the shelf | Nothing beyond the noise |
+| The worker holds the latch for a whole write, and not for each change | 1 to 2% of the serial stage |
+| The lookahead takes 64 calls and not 32, and a search asks for only a quarter of its page | Nothing |
+
+**The aims of a third less time and of 2.5 µs in the serial stage are missed.** That stage takes 2.8 to 3.7 µs here, as before, and a standby is unchanged.
+Under `rearrange` listings are now a fifth of the variant's time, and following the atlas a seventh. A cache of whole ways was not built: it would hit on the busy paths, whose steps are already in the processor's caches.

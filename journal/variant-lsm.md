@@ -395,6 +395,46 @@ Wrong guesses:
 - **That the wheel and the sessions' lists, which no reply reads, were worth a thread.** They are about 8% of `Apply`.
 - **That a busy machine could judge threads.** One run there showed 2,798 ns against 1,652 for four, which the quiet one did not repeat.
 
+## The audit log
+
+The audit record changes in every round, so a guess that read it would never hold. A snapshot therefore carries only its *terms*: the mode, and whether the backlog is at the limit or at twice that.
+A guess holds if it had the terms that its round began with. It encodes its own events, its commit appends them, and the end of the round packs and hashes the pages.
+Pages lie in the tree `aside`, and are read by their keys, so the history need not sort them. Their sequence is a minor number, because a major one above the base is taken to be absent from the store.
+
+With the mode forced to 1 and nothing trimmed, the variant took 9% more processor time on `ingest`, and `Apply` 2% more. That is one pair of runs, made as in the next section.
+
+**A slip:** *moved to* has an image, so it must be recorded after `AndRetain` has had its effect, and not where feeds are told. The cases caught it.
+
+## Keeping blocks
+
+In a cell at the rated load, reading blocks that the page cache already had was a sixth of a seat's time, and the only large item of a flat profile. The cache of files does not help a neighbour in the same block, or a listing.
+
+A table now keeps each block that lookups have read twice, up to an eighth of the memory for all. Nothing is evicted before its table dies, so a hit takes no lock, copy or checksum, and nothing can be stale.
+Waiting for the second read spares a new seat most of the allocation in its first second. A standby keeps none. Nor does a store whose files take over half of the memory, where few lookups would hit and the filters need the room.
+
+Both programs ran the gate at the same time on four cores of a busy machine, with huge pages, 2 million files and 4 GiB. Each run had 30 s of 25,000 operations a second on `rearrange`, and of 40,000 on the others.
+Figures are seconds of processor time in the variant, by the profile, so only those of one pair can be compared.
+
+| Before → after, in three pairs | The variant in all | Of that, reading | `Apply` |
+|---|---|---|---|
+| `rearrange` | 13.3 → 12.4; 16.5 → 15.1; 16.4 → 15.6 | 2.5 → 1.7; 3.1 → 2.0; 2.9 → 1.9 | 1.3 → 1.1; 1.5 → 1.5; 1.5 → 1.5 |
+| `leases` | 12.2 → 11.1; 12.4 → 10.3; 12.2 → 9.9 | 1.7 → 0.8; 1.9 → 1.0; 1.7 → 0.8 | 2.2 → 2.6; 2.4 → 2.4; 2.4 → 2.2 |
+| `ingest` | 13.3 → 12.2; 15.7 → 14.4; 16.6 → 15.0 | 1.9 → 1.1; 2.4 → 1.4; 2.3 → 1.5 | 2.0 → 2.1; 2.3 → 2.5; 2.2 → 2.5 |
+| With 512 MiB, one pair each: `leases`; `ingest` | 11.3 → 11.6; 17.0 → 15.1 | 1.6 → 1.6; 2.5 → 1.7 | 2.1 → 2.7; 2.1 → 2.5 |
+
+Nearly all the reads that remain are the first two of each block: in the second ten seconds of a run, lookups made 3 to 9% of the reads of the first ten.
+`Apply` has none of the new code, yet was dearer in most pairs. Quicker plans may make the gate's rounds smaller, which was not checked.
+
+**The price** is heap, which the collector's headroom doubles. Where a virtual machine is slow to give fresh memory, that takes some of the gain back: first touches took 0.7 → 1.6 s in the worst pair, and under 0.3 s in most.
+
+Wrong guesses:
+
+- **That more trails would help `rearrange`,** where half of all paths find none. Displacing a trail at every fourth try, not every 32nd, took 18.1 → 18.5 s, and with five times the slots 18.8. Renames of directories soon change the paths themselves.
+- **That a kept block should be asked for ahead.** With 0, 1 and 3 KiB of hints, lookups were 11.5, 11.4 and 12.4% of the variant's time on `leases`.
+
+Not built: a listing fetches a page of subdirectories and a page of files, and uses one page in all. On `rearrange` a quarter of the fetched records are subdirectories, so by estimate 3% could be saved.
+It also steps over one deletion for every two records.
+
 ## What still misses
 
 - Plans and reads on `rearrange` are as dear as they were. In a replay on busy cores, listings were 23% of a seat's time, lookups in the tree 10%, and walks 9%.

@@ -430,3 +430,54 @@ A standby's processor time in those runs fell from 7.7 to 5.9 µs an operation o
 All of the gain is in the background. `Apply` took 3.8 to 4.2 for 3.4, since larger deltas cost more to copy. Issue 60's 1.5 µs is missed.
 
 Plans, reads and the serial stage are unchanged. In a profile of the gate on `rearrange`, plans were 51% of the machine's time, listings 27% and the serial stage 13%. Prefetching was 14%, and no other function's own time above 4%.
+
+## The audit log
+
+A write's events are appended to one buffer once nothing can refuse it, so none is taken back, and no run is cut for them. Pages are an ordinary table on disk, and the audit record is pinned. The store's files are as they were.
+
+The figures here and in the next section are from the gate on a million files, with its heap on huge pages as an executor's is. Old and new ran side by side for 20 s on 4 cores,
+at 50,000 operations a second, or 30,000 for `rearrange`. Microseconds include the generator. The serial share reads high, since the cores are shared. Nothing was measured in a cell.
+The gate cannot turn the log on, so a throwaway build started with opens recorded, withheld nothing and trimmed nothing.
+
+| | µs an operation: off | On | Serial share: off | On |
+|---|---|---|---|---|
+| `ingest` | 26.7, 26.5 | 27.6, 27.8 | 0.38, 0.39 | 0.44, 0.45 |
+| `rearrange` | 44.2 | 45.9 | 0.42 | 0.52 |
+
+## A cache that borrows, and fewer lookups
+
+The aim was a third less processor time. **That is missed**: the variant takes 6 to 11% less where the store is larger than the cache was, and about the same otherwise.
+
+Counting showed what 600,000 operations of `rearrange` cost. Plans made 1.2 million rehearsals and asked for 2.1 million records, of which 700,000 were absent. Of 660,000 paths, 180,000 had a route.
+Listings passed 6 million entries. The serial stage went to the store 365,000 times to learn that a directory is no volume. Reads of the disk were the one large item, a tenth of the variant's time even from the page cache.
+
+**The cache of ordinary pages had a 32nd of the memory**, while the deltas and the directories had a third between them and seldom used half of it. It now borrows half of what those leave, and settles that at every checkpoint.
+So it has up to a fifth of the memory, and the sum of the shares is bounded as before. These runs had 768 MiB, which is to their store as 7 GiB is to 9 million files. Times are seconds in the profile, from one pair each.
+
+| | The variant: before | After | Of that, reading pages: before | After | µs an operation: before | After |
+|---|---|---|---|---|---|---|
+| `leases` | 14.2 | 12.6 | 1.66 | 0.49 | 25.9 | 24.2 |
+| `ingest` | 19.0 | 17.8 | 1.52 | 0.88 | 31.6 | 30.5 |
+| `rearrange` | 17.6 | 16.5 | 1.96 | 1.06 | 49.9 | 47.8 |
+
+A fixed ninth of the memory had given 12.9 s for 14.3 on `leases`, and 16.2 for 17.3 on `ingest`. The price is a larger heap in a seat, which leaves less to the page cache. That was not measured under a limit on both.
+
+Two small changes ran together, with 4 GiB, in one pair of `ingest` and two of `rearrange`. The longer routes and the prefetch below were in that build too. Each of the two shows in a function of its own, and neither in the total.
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| The serial stage remembers which directories are no volume | seconds in `hasAccount` | 0.24, 0.14, 0.20 | 0.01, 0.01, 0.02 |
+| | the serial share | 0.465, 0.491, 0.539 | 0.447, 0.470, 0.517 |
+| A plan asks for no directory where an `Unlink` or a `Rename`'s source will probably find a file | seconds in `askStore` | 1.98, 1.46, 1.33 | 1.70, 1.17, 1.03 |
+
+### What gained nothing
+
+These are d24372c8, which the next commit takes back. The figures are for `rearrange`.
+
+| Trial | µs an operation: without | With | |
+|---|---|---|---|
+| Routes for paths of 2 KiB, for 1 | 45.6, 48.5, 48.5 | 45.7, 48.7, 49.1 | Scouts took 0.1 to 0.3 s less, and answering 0.2 to 0.5 more. |
+| That, and a route's trail checked by its stripes | 44.7, 45.2, 43.5 | 43.9, 45.3, 43.6 | **The wrong guess** was that loading each directory again had eaten the gain. |
+| A scan prefetches its page's delta | 45.9, 47.4 | 45.7, 47.2 | |
+
+Not tried, at an estimated 2% each: leaving out a pass that only confirms absences, and filing no births for the tables that nobody is scanning. A listing still costs about 60 µs, and a fifth of the variant's time on `rearrange`.

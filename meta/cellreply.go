@@ -114,7 +114,7 @@ func (n *renumbering) section() {
 		n.number()
 		n.byte()
 		n.u64()
-	case tagValue, tagName:
+	case tagValue, tagName, tagPage:
 		n.str()
 	case tagEvent:
 		n.u64()
@@ -155,6 +155,9 @@ func (n *renumbering) section() {
 		}
 	case tagHistory:
 		n.skipNumbers(3)
+	case tagAudit:
+		n.u64()
+		n.str()
 	case tagTrash:
 		n.trashed()
 	case tagGauges:

@@ -49,8 +49,11 @@ const (
 	// Cached is such an answer too. The write must wait until a cache lease has ended.
 	Cached
 
+	// AuditFull says that the audit log holds as much as it may, until an archiver has copied some.
+	AuditFull
+
 	// LastCode is the highest code.
-	LastCode = Cached
+	LastCode = AuditFull
 )
 
 var codeNames = [...]string{
@@ -58,7 +61,7 @@ var codeNames = [...]string{
 	"NOT_PERMITTED", "INVALID", "NAME_TOO_LONG", "LOOP", "TOO_MANY_LINKS", "NO_ATTRIBUTE", "NO_SPACE",
 	"VERSION_MISMATCH", "CONFLICT", "LEASE_LOST", "BAD_HANDLE", "RETAINED", "CURSOR_EXPIRED",
 	"CROSS_VOLUME", "SESSION_ENDED", "STALE_REQUEST", "OVERLOADED", "NO_MAJORITY", "OUTCOME_UNKNOWN",
-	"NEEDS_HEAVY", "PLACE_NEEDED", "CACHED",
+	"NEEDS_HEAVY", "PLACE_NEEDED", "CACHED", "AUDIT_FULL",
 }
 
 func (c Code) String() string {

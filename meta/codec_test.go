@@ -99,7 +99,7 @@ func TestOnlyAnAdministratorActsForAnother(t *testing.T) {
 		t.Errorf("a user acting for another: got %v", err)
 	}
 	caller.Admin = true
-	want := Call{Caller{"n", true, *request.As}, Request{Op: OpStat}}
+	want := Call{Caller{Name: "n", Admin: true, User: *request.As}, Request{Op: OpStat}}
 	if err := call.Decode(string(request.Append(caller.Append(nil)))); err != nil || !reflect.DeepEqual(call, want) {
 		t.Errorf("got %+v, %v; want %+v", call, err, want)
 	}

@@ -66,8 +66,12 @@ const (
 	OpRenewCache
 	OpReleaseCache
 
+	OpAudit
+	OpSetAudit
+	OpTrimAudit
+
 	// LastOp is the highest operation.
-	LastOp = OpReleaseCache
+	LastOp = OpTrimAudit
 )
 
 var opNames = [...]string{
@@ -78,6 +82,7 @@ var opNames = [...]string{
 	"Usage", "Places", "MakeVault", "SetQuota", "SetUsage", "SetShares", "SetLongestTerm", "Revoke", "Pin", "Moves",
 	"Trash", "TrashXattr", "DropTrash", "SetGauge",
 	"Cache", "RenewCache", "ReleaseCache",
+	"Audit", "SetAudit", "TrimAudit",
 }
 
 func (o Op) String() string {
@@ -89,7 +94,7 @@ func (o Op) String() string {
 
 // IsRead reports whether o leaves the state alone.
 func (o Op) IsRead() bool {
-	return o <= OpChanges || o == OpUsage || o == OpPlaces || o == OpMoves || o.ReadsTrash()
+	return o <= OpChanges || o == OpUsage || o == OpPlaces || o == OpMoves || o.ReadsTrash() || o == OpAudit
 }
 
 // ReadsTrash reports whether o is a read of the trash.
@@ -97,13 +102,14 @@ func (o Op) ReadsTrash() bool { return o == OpTrash || o == OpTrashXattr }
 
 // IsBulky reports whether o is a read whose reply can be far longer than a path.
 func (o Op) IsBulky() bool {
-	return o == OpGetXattr || o == OpListXattr || o == OpList || o == OpChanges || o == OpPlaces || o.ReadsTrash()
+	return o == OpGetXattr || o == OpListXattr || o == OpList || o == OpChanges || o == OpPlaces || o.ReadsTrash() || o == OpAudit
 }
 
 // ChangesTree reports whether o writes inodes, entries or their quotas. These are
 // the writes that may be sent without a session.
 func (o Op) ChangesTree() bool {
-	return o >= OpCreate && o <= OpUnwatch || o >= OpMakeVault && o <= OpPin || o == OpDropTrash || o == OpSetGauge
+	return o >= OpCreate && o <= OpUnwatch || o >= OpMakeVault && o <= OpPin || o == OpDropTrash || o == OpSetGauge ||
+		o == OpSetAudit || o == OpTrimAudit
 }
 
 // needsSession reports whether o is about a session, or about what one holds.
@@ -151,7 +157,7 @@ const (
 	AndOpen     // Create: open the new file too
 	AndSet      // Close: first set attributes through the handle
 	WithXattrs  // List: add each entry's small xattrs
-	WithDetails // Changes: add what each event's write did
+	WithDetails // Changes: add what each event's write did; Audit: add pages
 	Abandon     // SetAttr, or under Rules8 any write that makes or saves a file: it is only a part, so a vault must not lock it
 	IfClosed    // Unlink, Rename, or under Rules8 Open in a vault: fail if what would lose its name, or be written, is open for writing
 )
@@ -235,6 +241,13 @@ const (
 	EventMovedFrom
 	EventMovedTo
 	EventChanged
+
+	// Only the audit log has these.
+	EventOpened
+	EventClosed  // closing a handle stamped a file in a vault
+	EventOrdered // an operator's write that changes no inode
+	EventRefused
+	EventBarred // refused on the way, so the place is as it was asked for
 )
 
 // Digest is the SHA-256 of a file's contents. All zero means none.

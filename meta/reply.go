@@ -155,6 +155,7 @@ type Reply struct {
 	Gauges  *Gauges
 	Cache   *CacheLease
 	History *History
+	Audit   *Audit
 }
 
 // Page is the entries of one List reply. They are decoded only when visited,
@@ -217,6 +218,8 @@ const (
 	tagCache
 	tagHistory
 	tagArrivals
+	tagAudit
+	tagPage
 )
 
 // skipTag consumes the next section's tag, if it is the given one.
@@ -346,6 +349,8 @@ func (p *Reply) Decode(src string) error {
 			p.History = &History{Opened: r.int(), Overwritten: r.u64(), Switched: r.int()}
 		case tagArrivals:
 			p.Moves = r.arrivals()
+		case tagAudit:
+			p.Audit = r.audit()
 		default:
 			r.fail()
 		}

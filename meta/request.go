@@ -104,6 +104,8 @@ const NoGroup = 1<<32 - 1
 type Caller struct {
 	Name  string
 	Admin bool
+	// GivesRoots lets a caller who is no administrator give roots of piece hashes, as the S3 front end must. Only gateways read it, so it is in no call.
+	GivesRoots bool
 	User
 }
 
@@ -218,6 +220,10 @@ func (r *Request) checkOperation() string {
 		}
 	case OpSetGauge:
 		return r.checkGauge()
+	case OpSetAudit:
+		if r.Mode > uint32(AuditOpens) || r.Size == 0 || r.Size > MaxAuditLimit {
+			return "the audit log's mode or limit is out of range"
+		}
 	case OpSetShares, OpRevoke:
 		if r.Name == "" {
 			return "no caller is named"

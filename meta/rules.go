@@ -29,7 +29,7 @@ const (
 // r uses. Under older ones it is answered Invalid and leaves no retry record,
 // just as a program that cannot decode it would answer.
 func (r *Request) Needs() Rules {
-	if r.Flags >= Whole || r.Unanswered != 0 {
+	if r.Flags >= Whole || r.Unanswered != 0 || r.Op >= OpAudit {
 		return Rules8
 	}
 	return OldestRules

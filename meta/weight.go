@@ -16,7 +16,7 @@ const (
 // Weight returns the weight of a request that has passed Check. It depends on
 // no state, so that a round can be bounded before anybody executes it.
 func (r *Request) Weight() Weight {
-	if r.Flags&Heavy != 0 || r.Op == OpRevoke || r.Op == OpPin {
+	if r.Flags&Heavy != 0 || r.Op == OpRevoke || r.Op == OpPin || r.Op == OpTrimAudit {
 		return HeavyWeight
 	}
 	isPage := r.Op == OpList || r.Op == OpChanges
@@ -27,6 +27,12 @@ func (r *Request) Weight() Weight {
 	}
 	if r.Op.ReadsTrash() {
 		weight = 8 + TrashDeadlines
+	}
+	if r.Op == OpAudit && r.Flags&WithDetails != 0 {
+		weight = 64
+	}
+	if r.WantsProof() {
+		weight += int(ProofWeight)
 	}
 	hasLimit := isPage || r.Op == OpMoves || r.Op == OpTrash
 	if hasLimit && r.Limit == 0 {

@@ -57,6 +57,16 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Over 1% of the requests to {{ $labels.cell }} get no voted reply"}
 
+      - alert: AuditLogBehind
+        expr: max by (cell) (ledgerline_cell_audit_log_lag_seconds) > 120
+        labels: {severity: ticket}
+        annotations: {summary: "The audit log of {{ $labels.cell }} has not been archived for over two minutes"}
+
+      - alert: AuditLogFilling
+        expr: max by (cell) (ledgerline_cell_audit_log_backlog_ratio) > 0.5
+        labels: {severity: page}
+        annotations: {summary: "The audit log of {{ $labels.cell }} is over half full: once it is full, users cannot write"}
+
       - alert: PoolLow
         expr: max by (cell, variant) (ledgerline_cell_standbys) < 1
         for: 1m
@@ -103,7 +113,7 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.cell }} has had newer rules for a day, and still follows the old"}
 
-      # These four come from the console, and are about the whole cluster.
+      # These come from the console.
       - alert: ContentsDamaged
         expr: max(ledgerline_verify_bad_files) > 0
         labels: {severity: page}
@@ -122,6 +132,12 @@ groups:
         annotations: {summary: "A run of verify has failed, or left paths unchecked"}
 
       - alert: VerifyOverdue
-        expr: max(ledgerline_verify_due_timestamp_seconds) > 0 and time() - max(ledgerline_verify_due_timestamp_seconds) > 7 * 86400
+        # With no schedule, a run is due 30 days after the last one ended.
+        expr: time() - (max(ledgerline_verify_due_timestamp_seconds) > 0 or (max(ledgerline_verify_ended_timestamp_seconds) > 0) + 30 * 86400) > 7 * 86400
         labels: {severity: ticket}
-        annotations: {summary: "A scheduled run of verify has not ended a week after it was due"}
+        annotations: {summary: "A run of verify has not ended a week after it was due"}
+
+      - alert: CollectOverdue
+        expr: max by (cell) (increase(ledgerline_trash_lapsed_records[1d])) > 0 and max by (cell) (max_over_time(ledgerline_trash_bytes[1d])) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "No run of collect has come for what expired from the trash of {{ $labels.cell }}"}

@@ -26,6 +26,20 @@ tests:
           - exp_labels: {cell: c, variant: btree, severity: ticket}
             exp_annotations: {summary: c has no btree standby ready}
 
+  - name: an audit log that is behind gets a ticket, and one that is filling pages
+    interval: 1m
+    input_series:
+      - {series: 'ledgerline_cell_audit_log_lag_seconds{cell="c"}', values: "30 130 190"}
+      - {series: 'ledgerline_cell_audit_log_backlog_ratio{cell="c"}', values: "0.1 0.3 0.6"}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 30s, exp_samples: []}
+      - expr: count by (alertname) (ALERTS)
+        eval_time: 90s
+        exp_samples: [{labels: '{alertname="AuditLogBehind"}', value: 1}]
+      - expr: count by (alertname) (ALERTS{severity="page"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="AuditLogFilling"}', value: 1}]
+
   - name: unchecked rounds are named for good
     interval: 1m
     input_series:
@@ -61,7 +75,7 @@ tests:
         eval_time: 30s
         exp_samples: [{labels: '{cell="cut"}', value: 1}, {labels: '{cell="down"}', value: 1}]
 
-  - name: bad contents page at once, and a cluster with no schedule is never overdue
+  - name: bad contents page at once, and a cluster that has never been verified is not overdue
     interval: 1m
     input_series:
       - {series: ledgerline_verify_bad_files, values: "0 2 2"}
@@ -96,3 +110,17 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 1445m
         exp_samples: [{labels: '{alertname="UpgradeUnfinished"}', value: 1}]
+
+  - name: collect is overdue where records lapse now, unless the trash has no contents
+    interval: 1m
+    input_series:
+      - {series: 'ledgerline_trash_lapsed_records{cell="late"}', values: "0 0 5 9"}
+      - {series: 'ledgerline_trash_bytes{cell="late"}', values: "90 90 40 0"}
+      - {series: 'ledgerline_trash_lapsed_records{cell="once"}', values: "7 7 7 7"}
+      - {series: 'ledgerline_trash_bytes{cell="once"}', values: "90 90 90 90"}
+      - {series: 'ledgerline_trash_lapsed_records{cell="names"}', values: "0 0 5 9"}
+      - {series: 'ledgerline_trash_bytes{cell="names"}', values: "0 0 0 0"}
+    promql_expr_test:
+      - expr: count by (alertname, cell) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: '{alertname="CollectOverdue", cell="late"}', value: 1}]

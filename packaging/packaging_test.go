@@ -66,8 +66,17 @@ func (s *shell) run(script string, phrases ...string) string {
 
 // withStandIns fills the folder small with files that take the programs' place, and no time to compress.
 func (s *shell) withStandIns() {
-	s.run(`mkdir small; for name in $(ls "$REPO/cmd"); do echo "$name" >"small/$name"; done`)
+	s.run(`mkdir small; for name in $(ls "$REPO/cmd") ledgerline-s3; do echo "$name" >"small/$name"; done`)
 	s.env = append(s.env, "NATIVE="+filepath.Join(celltest.Released(s), "ledgerline"))
+}
+
+// stage fills the folder tree from the released programs. The S3 front end is a module of its own.
+func (s *shell) stage() {
+	s.run(`
+		mkdir programs
+		ln -s "$BIN"/* programs
+		CGO_ENABLED=0 go -C "$REPO/internal/front/s3" build -o "$PWD/programs/" ./ledgerline-s3
+		"$REPO/packaging/stage" programs tree`)
 }
 
 func (s *shell) needDpkg() {
@@ -117,7 +126,8 @@ func TestWithTheUnitsRightsEachExecutorHasItsOwnUserAndNoOtherNodeCanMount(t *te
 		user = 0
 	}
 	rights := "-all" + strings.NewReplacer("cap_", ",+", " ", "").Replace(strings.ToLower(setting("CapabilityBoundingSet")))
-	s.run(`"$REPO/packaging/stage" "$BIN" tree; PREFIX=$PWD/prefix tree/install`)
+	s.stage()
+	s.run(`PREFIX=$PWD/prefix tree/install`)
 	warden := s.upAs(user, "setpriv", "--no-new-privs", "--bounding-set="+rights, "prefix/bin/ledgerline")
 	s.env = append(s.env, fmt.Sprint("WARDEN=", warden))
 	s.run(`
@@ -134,8 +144,8 @@ func TestWithTheUnitsRightsEachExecutorHasItsOwnUserAndNoOtherNodeCanMount(t *te
 
 func TestAnOrdinaryUserRunsACellFromAnInstallation(t *testing.T) {
 	s := newShell(t)
+	s.stage()
 	s.run(`
-		"$REPO/packaging/stage" "$BIN" tree
 		chmod -R go= tree
 		umask 077
 		PREFIX=$PWD/prefix tree/install
@@ -176,8 +186,10 @@ func TestPackingGivesTheSameBytesFromAnotherFolderWithoutGit(t *testing.T) {
 		make -C "another folder" install PREFIX=/usr DESTDIR="$PWD/made"
 		for folder in bin sbin lib; do diff -r --no-dereference {made,package}/usr/$folder; done
 		test package/usr/sbin/mount.ledgerline -ef package/usr/bin/ledgerline
-		cat package/usr/lib/systemd/system/ledgerline.service`,
-		"\nExecStart=\"/usr/bin/ledgerline\" warden --machine /etc/ledgerline ")
+		for timer in ledgerline-{verify,collect}.timer; do test -s package/usr/lib/systemd/system/timers.target.wants/$timer; done
+		cat package/usr/lib/systemd/system/*.service`,
+		"\nExecStart=\"/usr/bin/ledgerline\" verify / ", "\nExecStart=\"/usr/bin/ledgerline\" collect\n",
+		"\nExecStart=\"/usr/bin/ledgerline\" warden --machine /etc/ledgerline ", "\nExecStart=\"/usr/bin/ledgerline-s3\" --keys ")
 }
 
 func TestATestBuildIsNotPacked(t *testing.T) {

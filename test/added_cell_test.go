@@ -3,6 +3,7 @@ package test
 import (
 	"errors"
 	"fmt"
+	"os"
 	"testing"
 	"time"
 
@@ -17,6 +18,10 @@ func TestACellThatIsAddedServesOnlyWithTheClustersSettings(t *testing.T) {
 	f.mustCommand("--config", admin, "trash", "period", "90d")
 	f.mustCommand("--config", admin, "quota", "longest-term", "1d")
 	f.mustCommand("--config", admin, "quota", "shares", "ada", "2")
+	contents := t.TempDir()
+	f.must(os.Chmod(contents, 0o700))
+	f.mustCommand("--config", admin, "store", "set", contents)
+	f.mustCommand("--config", admin, "audit", "start")
 	f.settings = settings + "cells = 2"
 	for name := range f.machines {
 		f.list(name, `cells = ["cell-0"]`)
@@ -34,6 +39,9 @@ func TestACellThatIsAddedServesOnlyWithTheClustersSettings(t *testing.T) {
 	})
 	if first.Period().Round(time.Hour) != 90*24*time.Hour {
 		t.Errorf("the new cell's first answer gives its trash a period of %v", first.Period())
+	}
+	if log, err := operator.Audit(f.patiently(), 1); err != nil || log.Mode != meta.AuditOpens {
+		t.Errorf("the new cell's audit log is %+v, %v", log, err)
 	}
 	f.await("a volume in the new cell", func(cell.Status) bool {
 		_, _ = runAs(admin, "mkdir", "--cell", "cell-1", "-m", "777", "/v") // the first cell's gateway may be restarting

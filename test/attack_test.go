@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,8 +9,11 @@ import (
 	"ledgerline/internal/lab/drill"
 )
 
-// executorMiB is the most that an attack may make an executor hold.
+// executorMiB is what each executor is given, and so the most that an attack may make it hold.
 const executorMiB = 2048
+
+// underAttack names the memory, which would otherwise follow the machine's.
+var underAttack = setup{up: []string{"--executor-memory", fmt.Sprint(executorMiB, "MiB")}, load: drill.Load{OpsPerS: 100}}
 
 // attack judges everything but times, which "ledgerline-lab attack" does on a quiet machine.
 func (r *rig) attack(users int, names ...string) {
@@ -30,12 +34,12 @@ func (r *rig) attack(users int, names ...string) {
 }
 
 func TestOneHostileUserExhaustsNothingAndEjectsNobody(t *testing.T) {
-	r := start(t, setup{load: drill.Load{OpsPerS: 100}})
+	r := start(t, underAttack)
 	r.attack(1)
 	r.expectNoErrors()
 }
 
 func TestAHundredHostileUsersEjectNobody(t *testing.T) {
-	r := start(t, setup{load: drill.Load{OpsPerS: 100}})
+	r := start(t, underAttack)
 	r.attack(100, form([]string{"creates", "symlink-renames", "light-events", "pages", "handles"}, nil)...)
 }

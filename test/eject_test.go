@@ -2,6 +2,7 @@ package test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -149,8 +150,14 @@ func TestSecondFaultDuringARebuild(t *testing.T) {
 		slow := r.inject(cell.On(fault.Dawdle, actives[0].ID).By(shortPause))
 		r.awaitEffect(slow)
 		r.replace(cell.On(cell.Lie, actives[0].ID), "wrong")
-		r.await("the rebuild", func(s cell.Status) bool { return s.Node(actives[0].ID).Resync != nil })
-		r.replace(cell.On(cell.Kill, actives[1].ID), "dead")
+		rebuilding := r.await("the rebuild", func(s cell.Status) bool { return s.Node(actives[0].ID).Resync != nil })
+		// One that has now outvoted its second liar gives up its seat by design. The liar's successor has outvoted none.
+		candidates := slices.Concat(actives[1:], rebuilding.With("active"))
+		victim := slices.IndexFunc(candidates, func(n cell.Node) bool { return keepsSeat(rebuilding, n.ID) })
+		if victim < 0 {
+			t.Fatal("no executor keeps its seat during the rebuild")
+		}
+		r.replace(cell.On(cell.Kill, candidates[victim].ID), "dead")
 		r.heal(slow)
 	}
 	r.expectNoErrors()

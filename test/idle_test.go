@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -37,4 +38,32 @@ func TestIdleGatewaysAndStandbysSleepThroughTicks(t *testing.T) {
 		}
 	}
 	t.Errorf("idle nodes ran %.0f bursts a second", rates)
+}
+
+// A busy machine only makes the reports fewer, and the test waits for a span in which the cell is settled.
+func TestAMachineWithoutANodeCostsItsCellLittle(t *testing.T) {
+	f := prepareFleet(t, "gateways = 1\nstandbys = 0")
+	for _, name := range []string{"a", "b", "c"} {
+		f.list(name, "")
+	}
+	f.list("d", "drain = true")
+	f.start()
+	address := f.awaitSeatsApart().With("leader")[0].MetricsAddress
+	exchanged := func(name, direction string) float64 {
+		machine, _ := f.layout().Machine(name)
+		return f.metric(address, fmt.Sprintf("link_bytes_total{direction=%q,peer=%q}", direction, machine.Warden))
+	}
+	// A spare's report is a signature and a time.
+	const reportBytes = 70
+	f.await("the spare to report seldom, and be sent little", func(cell.Status) bool {
+		heard, sent := exchanged("d", "received"), exchanged("d", "sent")
+		began, sentToMember := time.Now(), exchanged("a", "sent")
+		f.await("some more reports", func(cell.Status) bool {
+			return exchanged("d", "received") >= heard+3*reportBytes
+		})
+		count := (exchanged("d", "received") - heard) / reportBytes
+		share := (exchanged("d", "sent") - sent) / (exchanged("a", "sent") - sentToMember)
+		t.Logf("%.1f reports in %v, and %.3f of a member's bytes", count, time.Since(began), share)
+		return count < 2*time.Since(began).Seconds() && share < 0.1
+	})
 }

@@ -1,6 +1,6 @@
 // Package test holds the tests on real processes. Each starts a cell of its own
 // from the builds with faults, and keeps a checked load and the checker running
-// on it. docs/concepts/PROMISES.md says which promise each test is for.
+// on it. docs/developing/TESTS.md says what they check.
 //
 // The short forms must pass on a small, busy machine, so they only log the
 // times that the promises limit. With -own-cores, which the runner gives, they

@@ -40,11 +40,12 @@ func TestOverloadIsRefusedAndEjectsNobody(t *testing.T) {
 }
 
 // flood sends creations in bursts far beyond any rated load, without waiting for answers.
+// A fast machine can work off a few bursts in time, so it goes on until something has been refused.
 func (r *rig) flood(connection *client.Client, prefix string, sum *tally) {
-	const burst = 40_000
+	const burst, mostBursts = 40_000, 40
 	var outstanding sync.WaitGroup
 	defer outstanding.Wait()
-	for i := range form(3, 40) * burst {
+	for i := range mostBursts * burst {
 		outstanding.Add(1)
 		connection.Go(&meta.Request{Op: meta.OpCreate, Path: prefix + strconv.Itoa(i)}, func(_ *meta.Reply, err error) {
 			defer outstanding.Done()
@@ -52,8 +53,17 @@ func (r *rig) flood(connection *client.Client, prefix string, sum *tally) {
 		})
 		if i%burst == burst-1 {
 			time.Sleep(100 * time.Millisecond)
+			if i+1 >= form(3, mostBursts)*burst && sum.hasRefusals() {
+				return
+			}
 		}
 	}
+}
+
+func (t *tally) hasRefusals() bool {
+	t.Lock()
+	defer t.Unlock()
+	return t.refused > 0
 }
 
 func TestOperatorEjectsAndRebuilds(t *testing.T) {

@@ -178,6 +178,10 @@ func givesWay(s cell.Status) bool {
 	return slices.ContainsFunc(s.Alarms, func(alarm string) bool { return strings.Contains(alarm, "has outvoted others twice") })
 }
 
+func keepsSeat(s cell.Status, id string) bool {
+	return s.Node(id).Role == "active" && !slices.ContainsFunc(s.Alarms, func(alarm string) bool { return strings.Contains(alarm, id+" has outvoted others twice") })
+}
+
 // awaitEjection waits until a fault's victim has been ejected for one of some
 // reasons, and three seats vote again.
 func (r *rig) awaitEjection(incident int, reasons ...string) (ejection cell.Ejection) {

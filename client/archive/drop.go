@@ -2,7 +2,6 @@ package archive
 
 import (
 	"context"
-	"errors"
 	"strings"
 
 	"ledgerline/client"
@@ -66,13 +65,13 @@ func (d *dropper) dropFiles(ctx context.Context, path string, o Observer, drop f
 }
 
 func (d *dropper) dropBeneath(ctx context.Context, top *walk.Entry, o Observer, drop func(*meta.Trashed) error) error {
-	each := func(e *walk.Entry) (err error) {
-		for _, t := range pastOf(e).records {
-			if !t.isMadeUp {
-				err = errors.Join(err, d.consider(t.Trashed, drop))
+	each := func(e *walk.Entry) error {
+		return d.each(ctx, pastOf(e), func(t trashed) error {
+			if t.isMadeUp {
+				return nil
 			}
-		}
-		return err
+			return d.consider(t.Trashed, drop)
+		})
 	}
 	return d.walkAll(ctx, top, each, func(dir *walk.Entry, err error) error {
 		for _, t := range pastOf(dir).records {

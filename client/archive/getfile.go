@@ -2,20 +2,26 @@ package archive
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
+	"path"
 	"slices"
 	"sync"
 
 	"golang.org/x/sys/unix"
 
+	"ledgerline/client"
 	"ledgerline/client/walk"
 	"ledgerline/meta"
 )
 
 var (
 	errMayBeOpen = errors.New("it may be open for writing; end the first argument with a slash to replace it")
+
+	errGone      = fmt.Errorf("%w: it was removed before it could be read", meta.NotFound)
+	errNameTaken = fmt.Errorf("%w: another file has taken this name; run the command again", walk.ErrChanged)
 
 	errPartLeftOut = fmt.Errorf("%w; to have what was saved of it, get it alone to a new name", ErrPart)
 	errPartCopied  = fmt.Errorf("%w; the copy has what was saved of it", ErrPart)
@@ -117,6 +123,49 @@ func (g *getter) kept(found *meta.Attr, failure error) (outcome, error) {
 	return outcome{made: found}, nil
 }
 
+// maxSuccessors is how often a name may pass to another file between being looked up and being opened.
+const maxSuccessors = 32
+
+// getNamed is getWhole for whatever has an entry's name by now. A walk does not go back for a file that was made during it,
+// so one that is saved by a rename would be left out. The outcome is empty for such a successor, since e's links are not its own.
+func (g *getter) getNamed(e *walk.Entry, in *target, name string) (outcome, error) {
+	result, err := g.getWhole(e, in, name)
+	for tries := 0; mayBeGone(err); tries++ {
+		now, failure := successorOf(g.ctx, g.bulk, e)
+		switch {
+		case failure != nil:
+			return outcome{}, failure
+		case now == nil && e.Parent != nil:
+			return outcome{}, nil
+		case now == nil || now.Attr.Inode == e.Attr.Inode:
+			return result, err
+		case tries == maxSuccessors:
+			return outcome{}, errNameTaken
+		}
+		e, result = now, outcome{}
+		_, err = g.getWhole(e, in, name)
+	}
+	return result, err
+}
+
+// mayBeGone is true of a denial too, since a file that only handles keep is denied to all but its owner.
+func mayBeGone(failure error) bool {
+	return errors.Is(failure, errGone) || errors.Is(failure, meta.AccessDenied)
+}
+
+// successorOf returns the entry that has a file's name now, or nil if that is free or a directory's.
+func successorOf(ctx context.Context, bulk *client.Bulk, e *walk.Entry) (*walk.Entry, error) {
+	stat := &meta.Request{Op: meta.OpStat, Flags: e.Weight(), Path: e.Name}
+	if e.Parent != nil {
+		stat.At = e.Parent.Attr.Inode
+	}
+	reply, err := bulk.Do(ctx, stat)
+	if err != nil || reply.Attr.Type == meta.TypeDirectory {
+		return nil, unlessGone(err)
+	}
+	return &walk.Entry{Parent: e.Parent, Name: e.Name, Attr: reply.Attr, Depth: e.Depth, Note: mayBeInVault{}, Return: e.Return}, nil
+}
+
 // getWhole is getOne, but for a part of a deposit. Its copy would pass for the whole file, and might replace that.
 // It is copied only if the user has named it and the target is free, and is a failure even then.
 func (g *getter) getWhole(e *walk.Entry, in *target, name string) (outcome, error) {
@@ -124,8 +173,8 @@ func (g *getter) getWhole(e *walk.Entry, in *target, name string) (outcome, erro
 	switch {
 	case err == nil:
 		return g.getOne(e, in, name)
-	case e.Parent != nil && errors.Is(err, meta.NotFound): // it has been removed since it was listed
-		return outcome{}, nil
+	case errors.Is(err, meta.NotFound):
+		return outcome{}, errGone
 	case !errors.Is(err, ErrPart):
 		return outcome{}, err
 	}
@@ -183,6 +232,10 @@ func (g *getter) getLink(e *walk.Entry, in *target, name string, first *firstNam
 		return nil
 	}
 	own, failure := g.getOne(e, in, name)
+	if errors.Is(failure, errGone) {
+		_, failure = g.getNamed(e, in, name)
+		return failure
+	}
 	if failure != nil || first.made == nil || isSameInode(first.made, own.made) { // another run may have made the link
 		return failure
 	}
@@ -343,7 +396,7 @@ func (g *getter) fetch(e *walk.Entry, d *draft) error {
 		g.o.AddBytes(uint64(bytes))
 		return g.ctx.Err()
 	}
-	tried := false
+	tried, isOpened := false, false
 	err = readCurrent(g.ctx, g.bulk, e, func() error {
 		if tried {
 			err := cmp.Or(g.checkWhole(e), file.Truncate(0))
@@ -352,8 +405,15 @@ func (g *getter) fetch(e *walk.Entry, d *draft) error {
 			}
 		}
 		tried = true
-		return g.Store.FetchTo(g.ctx, file, &e.Attr, meter)
+		opened, err := g.Client.OpenToRead(g.ctx, &e.Attr, path.Base(e.Name))
+		if isOpened = err == nil; !isOpened {
+			return err
+		}
+		return g.Store.FetchTo(g.ctx, file, opened, meter)
 	})
+	if !isOpened && errors.Is(err, meta.NotFound) {
+		return errGone
+	}
 	if err != nil {
 		return err
 	}

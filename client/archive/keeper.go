@@ -72,10 +72,12 @@ func (v *verifier) begin(ctx context.Context) error {
 	return nil
 }
 
+func (how *Verification) everySeconds() uint64 { return uint64(max(how.Every/time.Second, 1)) }
+
 func (v *verifier) changeRecord(ctx context.Context, change func(*record)) (*meta.Attr, error) {
 	return changeRecord(ctx, v.books, v.subject, func(r *record) {
 		if v.Every > 0 {
-			r.EverySeconds = uint64(max(v.Every/time.Second, 1))
+			r.EverySeconds = v.everySeconds()
 		}
 		r.MayBeHome = v.via != atHome
 		change(r)

@@ -29,6 +29,9 @@ import (
 // PartialPrefix begins the name of a file whose copy is unfinished.
 const PartialPrefix = ".ledgerline-partial-"
 
+// UploadPrefix begins the name of a directory in which the S3 front end notes the parts of an upload. Its entries have no contents.
+const UploadPrefix = ".ledgerline-upload-"
+
 // partialName is the same in each run, so that the next one finds what a killed one has left.
 func partialName(name string) string {
 	sum := sha256.Sum256([]byte(name))

@@ -60,8 +60,11 @@ type past struct {
 	liveIn *generation
 	// isLink says that a symlink bears it, which the path follows. Live is then what that leads to.
 	isLink bool
-	// records are oldest first.
-	records []trashed
+	// records are oldest first. If isThinned, only pastReader.each gives them all, from the stretches (pastname.go).
+	records        []trashed
+	isThinned      bool
+	leftByThinning int
+	stretches      []stretch
 	// beneath are the directories among those that the walk goes into. They are listed as one.
 	beneath []*generation
 	// above is the directory in which top has looked the name up.
@@ -95,6 +98,8 @@ type pastReader struct {
 	gauges []func() (*meta.Gauges, error)
 	// withExpired adds the records that cannot be brought back, but still take room.
 	withExpired bool
+	// traitsOf tells apart the records that thinning must not take for alike.
+	traitsOf func(*trashed) traits
 	// lostDirectories gives what lostAndFound holds of lostCells. It is nil unless the reader shows that.
 	lostDirectories func() ([]trashed, error)
 	lostCells       []int
@@ -103,7 +108,7 @@ type pastReader struct {
 }
 
 func newPastReader(ctx context.Context, bulk *client.Bulk) *pastReader {
-	r := &pastReader{bulk: bulk}
+	r := &pastReader{bulk: bulk, traitsOf: func(*trashed) traits { return traits{} }}
 	for cell := range bulk.Client().Cells() {
 		r.lostCells = append(r.lostCells, cell)
 		r.gauges = append(r.gauges, sync.OnceValues(func() (*meta.Gauges, error) { return bulk.Gauges(ctx, cell) }))
@@ -202,18 +207,9 @@ func (p *pastPage) endAt(name string) {
 	maps.DeleteFunc(p.names, func(name string, _ *past) bool { return p.endsBefore(name) })
 }
 
-// sorted goes by versions, which no clock can confuse. Those of several directories or cells tell nothing, so there it goes by time.
-func (p *past) sorted() *past {
-	isScattered := slices.ContainsFunc(p.records, func(t trashed) bool {
-		return t.in != p.records[0].in || meta.CellOf(t.Attr.Inode) != meta.CellOf(p.records[0].Attr.Inode)
-	})
-	slices.SortFunc(p.records, func(a, b trashed) int {
-		if isScattered && a.Time != b.Time {
-			return cmp.Compare(a.Time, b.Time)
-		}
-		return cmp.Compare(a.Version, b.Version)
-	})
-	return p
+// walker goes through the trash. It counts records among what it holds.
+func (r *pastReader) walker(prepare func(context.Context, *walk.Page) error) *walk.Walker {
+	return &walk.Walker{List: r.list, Prepare: prepare, Weigh: func(e *walk.Entry) int { return len(pastOf(e).records) }}
 }
 
 // list is a walk.Walker's List.
@@ -279,7 +275,7 @@ func (r *pastReader) read(ctx context.Context, g *generation, q client.TrashQuer
 	if r.withExpired {
 		deadline = 0
 	}
-	run := &pastRun{pastPage: page, in: g}
+	run := &pastRun{pastPage: page, in: g, query: q, traitsOf: r.traitsOf}
 	for from := run.begin(deadline); from != nil; {
 		records, next, err := r.bulk.TrashPage(ctx, q, *from)
 		if err != nil {
@@ -297,6 +293,8 @@ func (r *pastReader) read(ctx context.Context, g *generation, q client.TrashQuer
 type pastRun struct {
 	*pastPage
 	in       *generation
+	query    client.TrashQuery
+	traitsOf func(*trashed) traits
 	deadline uint64
 	last     string
 	count    int
@@ -322,11 +320,15 @@ func (r *pastRun) add(t *meta.Trashed) {
 		r.last = t.Name
 		r.count++
 	}
-	_, _, isForward := forward.Parse(t.Attr.Text)
-	if !isForward || t.Directory != meta.Root {
-		p := r.of(t.Name)
-		p.records = append(p.records, trashed{Trashed: t, in: r.in})
+	if !isForward(t) {
+		kept := trashed{Trashed: t, in: r.in}.detached()
+		r.of(kept.Name).add(r.query, *kept, r.traitsOf)
 	}
+}
+
+func isForward(t *meta.Trashed) bool {
+	_, _, parses := forward.Parse(t.Attr.Text)
+	return parses && t.Directory == meta.Root
 }
 
 // goOn skips what lies outside the page.

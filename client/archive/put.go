@@ -40,6 +40,8 @@ type Deposit struct {
 	Manifest *Manifest
 	// TrustTimes takes a file for unchanged if its size and time are, without reading it.
 	TrustTimes bool
+	// Placed, unless nil, is told of each copy that Put has made or kept, with its path below the top. Many calls come at once.
+	Placed func(below string, made *meta.Attr)
 }
 
 // putter is one run of Put. Its entries are the local ones, so a failure names the file that is not deposited.
@@ -249,7 +251,7 @@ func (p *putter) startFile(e *placing) {
 			return p.putLink(e, first)
 		}
 		made, err = p.putOne(e)
-		return err
+		return p.tell(e, made, err)
 	}, func() {
 		if e.in.inVault {
 			made = nil // nothing can be linked to it
@@ -258,6 +260,18 @@ func (p *putter) startFile(e *placing) {
 			first.settle(outcome{original: e.Attr, made: made, replaced: e.found})
 		}
 	})
+}
+
+// tell passes an entry's outcome on.
+func (p *putter) tell(e *placing, made *meta.Attr, err error) error {
+	if err == nil && p.Placed != nil {
+		below := ""
+		for at := e.Entry; at.Parent != nil; at = at.Parent {
+			below = path.Join(at.Name, below)
+		}
+		p.Placed(below, made)
+	}
+	return err
 }
 
 func (p *putter) putTree(e *placing) error {
@@ -325,7 +339,7 @@ func (p *putter) prepareDirectory(e *placing, dir *destination) error {
 	if err != nil {
 		dir.attr = nil
 	}
-	return err
+	return p.tell(e, dir.attr, err)
 }
 
 // markOf returns the atime of a new top directory until it is finished, which stands for the original's path. It tells a run that

@@ -160,13 +160,13 @@ func (p *putter) putLink(e *placing, first *firstName) error {
 		}
 	}
 	if err == nil || client.IsOutage(err) || errors.Is(err, errOvertaken) {
-		return err
+		return p.tell(e, first.made, err)
 	}
 	made, failure := p.putOne(e)
 	if failure != nil || isUnchanged(first.made, made) { // another run may have made the link
-		return failure
+		return p.tell(e, made, failure)
 	}
-	return notLinked(err)
+	return p.tell(e, made, notLinked(err))
 }
 
 // linkOverTwin is for a name that was copied before it became a link. It fails with errNoLink if that has other contents.

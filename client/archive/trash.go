@@ -18,7 +18,7 @@ func (r *pastReader) walkAll(ctx context.Context, top *walk.Entry, each func(*wa
 	if !top.IsDir() {
 		return each(top)
 	}
-	w := walk.Walker{List: r.list, Prepare: r.openAll}
+	w := r.walker(r.openAll)
 	w.Visit = func(e *walk.Entry) error {
 		if e.IsDir() {
 			return nil
@@ -37,16 +37,16 @@ func (r *pastReader) walkAll(ctx context.Context, top *walk.Entry, each func(*wa
 // ListTrash visits what can be brought back at or beneath a path, and was removed or overwritten since a time.
 // It goes by name, with a directory after its entries, and through one name's records from the oldest.
 func ListTrash(ctx context.Context, c *client.Client, path string, since time.Time, o Observer, visit func(*walk.Entry, *meta.Trashed) error) error {
-	each := func(e *walk.Entry) (err error) {
-		o.Add(0)
-		for _, t := range pastOf(e).records {
-			if err == nil && t.isSince(since) && !t.isMadeUp && !t.isBlankScrap() {
-				err = visit(e, t.Trashed)
-			}
-		}
-		return err
-	}
 	r := newPastReader(ctx, c.Bulk())
+	each := func(e *walk.Entry) error {
+		o.Add(0)
+		return r.each(ctx, pastOf(e), func(t trashed) error {
+			if !t.isSince(since) || t.isMadeUp || t.isBlankScrap() {
+				return nil
+			}
+			return visit(e, t.Trashed)
+		})
+	}
 	top, err := r.top(ctx, path, o)
 	if err != nil {
 		return err
@@ -66,6 +66,11 @@ type TrashSum struct {
 	PeriodSeconds uint64 `json:"period_s"`
 }
 
+// TrashSumOf takes the sum from a cell's gauges.
+func TrashSumOf(cell string, g *meta.Gauges) TrashSum {
+	return TrashSum{cell, g.Records, g.Bytes, g.Lapsed, uint64(g.Period() / time.Second)}
+}
+
 // SumTrash leaves out the cells that have no trash, or that do not answer before ctx ends.
 func SumTrash(ctx context.Context, c *client.Client, status *client.Status) []TrashSum {
 	sums := make([]TrashSum, len(status.Cells))
@@ -77,7 +82,7 @@ func SumTrash(ctx context.Context, c *client.Client, status *client.Status) []Tr
 		asking.Go(func() {
 			g, err := c.Gauges(ctx, i)
 			if err == nil {
-				sums[i] = TrashSum{cell.Name, g.Records, g.Bytes, g.Lapsed, uint64(g.Period() / time.Second)}
+				sums[i] = TrashSumOf(cell.Name, g)
 			}
 		})
 	}

@@ -73,6 +73,7 @@ func Undelete(ctx context.Context, how *Restoration, path, to string, o Observer
 	u := &undeleter{putter: newPutter(&Deposit{Session: how.Session}, o), how: how, inPlace: to == "" || to == path, wantsDirectory: namesDirectory(path)}
 	u.past, u.user, u.isMeant = newPastReader(ctx, u.bulk), u.bulk.Client().User(), u.wasListed
 	u.inodes, u.linksBehind = newInodes(u.bulk.Client(), how.Since), map[uint64]map[uint64][]*generation{}
+	u.past.traitsOf = u.traitsOf
 	u.warn = func(doubt error) { warn(o, doubt) }
 	u.warnOfUnknownOpenings = sync.OnceFunc(func() { warn(o, walk.About(path, errOpeningUnknown)) })
 	top, err := u.past.top(ctx, path, o)
@@ -142,7 +143,8 @@ func (u *undeleter) openStore() error {
 
 // walk visits what is beneath the top, once it has been decided.
 func (u *undeleter) walk(top *walk.Entry, visit func(*walk.Entry) error, leave func(*walk.Entry, error) error) error {
-	w := walk.Walker{List: u.past.list, Prepare: u.decidePage, Visit: visit, Leave: leave}
+	w := u.past.walker(u.decidePage)
+	w.Visit, w.Leave = visit, leave
 	return w.Walk(u.ctx, top)
 }
 

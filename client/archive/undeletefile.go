@@ -18,6 +18,7 @@ import (
 var (
 	errUnreadable = fmt.Errorf("%w: only somebody who could read it can bring it back", meta.AccessDenied)
 	errNowOpen    = fmt.Errorf("%w: it is now open to somebody whom its former contents were closed to; bring those back with --to", meta.AccessDenied)
+	errWithheld   = fmt.Errorf("%w: the audit log records who opens a file, and these contents can be opened no more, so an administrator must bring them back", meta.NotPermitted)
 	// errPartInPlace says that a write by name cannot make a part.
 	errPartInPlace = fmt.Errorf("%w: it was only a part of a deposit then, so its owner must bring it back; or use --to", meta.NotPermitted)
 	errSplit       = errors.New("it is back as a file of its own, since it could not be linked to its other names")
@@ -53,6 +54,11 @@ func (u *undeleter) restoreEntry(e *placing, in *restoredDirectory, own *trashed
 		return doubt // what is there may be the better one
 	case t.Attr.Digest == meta.HiddenDigest:
 		return errUnreadable
+	case t.Attr.Locator == meta.WithheldLocator:
+		t, err = u.located(t)
+	}
+	if err != nil {
+		return err
 	}
 	r := &restoring{undeleter: u, e: e, in: in, state: t}
 	r.exposure, err = u.exposureOf(own, t)
@@ -72,6 +78,22 @@ func (u *undeleter) restoreEntry(e *placing, in *restoredDirectory, own *trashed
 		r.shared = b
 	}
 	return cmp.Or(u.untilUndisturbed(r.try), doubt)
+}
+
+// located opens the file of a record whose locator is withheld. That works only if it lives on, with the same contents.
+func (u *undeleter) located(t *trashed) (*trashed, error) {
+	file, err := u.bulk.Client().OpenToRead(u.ctx, &t.Attr, "")
+	switch {
+	case errors.Is(err, meta.NotFound), errors.Is(err, meta.AccessDenied), errors.Is(err, client.ErrReplaced):
+		return nil, errWithheld
+	case err != nil:
+		return nil, err
+	case file.Digest == meta.Digest{}: // nothing shows that they are the same
+		return nil, errWithheld
+	}
+	record := *t.Trashed
+	record.Attr = *file
+	return &trashed{Trashed: &record, in: t.in, isMadeUp: t.isMadeUp}, nil
 }
 
 // wasListed reports whether a file is as it was when a record was chosen for its name. Anything later is somebody's new work.

@@ -202,28 +202,33 @@ func (u *undeleter) survey(above []*walk.Entry, top *walk.Entry) error {
 			u.inodes.noteClock(live)
 		}
 	}
-	u.note(top)
-	note := func(e *walk.Entry) error {
-		u.note(e)
-		return nil
+	err := u.note(top)
+	if err == nil {
+		err = u.walk(top, u.note, func(*walk.Entry, error) error { return nil })
 	}
-	err := u.walk(top, note, func(*walk.Entry, error) error { return nil })
 	if err != nil || u.how.Since.IsZero() || !u.bulk.Client().SeesAllTrash() {
 		return err
 	}
 	return u.surveyElsewhere()
 }
 
-func (u *undeleter) note(e *walk.Entry) {
-	p, n := pastOf(e), &u.inodes
-	for _, t := range p.records {
+func (u *undeleter) note(e *walk.Entry) error {
+	n := &u.inodes
+	err := u.past.each(u.ctx, pastOf(e), func(t trashed) error {
 		n.noteClock(&t.Attr)
 		n.noteOverwrite(t.Trashed)
 		hasStory := t.Shared || n.isRecent(t.Attr.Ctime) || !t.isRemoval() && n.isRecent(t.Time)
 		if hasStory && t.isSince(n.since) && !isDirectory(&t.Attr) {
 			n.of(t.Attr.Inode).add(&t)
 		}
-	}
+		return nil
+	})
+	u.noteChoice(e)
+	return e.About(err)
+}
+
+func (u *undeleter) noteChoice(e *walk.Entry) {
+	p, n := pastOf(e), &u.inodes
 	if p.file != nil && p.file.Shared {
 		b := n.of(p.file.Attr.Inode)
 		b.names = append(b.names, p.file.detached())

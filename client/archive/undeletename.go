@@ -142,6 +142,14 @@ func (u *undeleter) decide(ctx context.Context, e *walk.Entry) error {
 	return err
 }
 
+// traits are all that candidates asks of a record of a file before it takes the first or one of the last two.
+// So a name whose records have been thinned gets the same choice.
+type traits struct{ isSince, isRemoval, mayBeFirstFilling, isLeftEmpty bool }
+
+func (u *undeleter) traitsOf(t *trashed) traits {
+	return traits{t.isSince(u.how.Since), t.isRemoval(), u.inodes.mayBeFirstFilling(t), isLeftEmpty(&t.Attr)}
+}
+
 // candidates returns the records that may stand for a name, the best first.
 func (u *undeleter) candidates(ctx context.Context, e *walk.Entry) (fitting []*trashed, err error) {
 	p, since := pastOf(e), u.how.Since
@@ -149,11 +157,11 @@ func (u *undeleter) candidates(ctx context.Context, e *walk.Entry) (fitting []*t
 	// Otherwise what was overwritten is still there, or lives on under another name.
 	takesOverwrites := u.how.Replace || e.Parent == nil || wasRemoved && !since.IsZero()
 	for i, t := range p.records {
-		switch {
-		case !t.isSince(since):
-		case !t.isRemoval() && !takesOverwrites, u.inodes.mayBeFirstFilling(&t):
+		switch has := u.traitsOf(&t); {
+		case !has.isSince:
+		case !has.isRemoval && !takesOverwrites, has.mayBeFirstFilling:
 		case e.Parent == nil && u.wantsDirectory && !isDirectory(&t.Attr):
-		case isLeftEmpty(&t.Attr) && len(p.records) > 1:
+		case has.isLeftEmpty && len(p.records) > 1:
 		default:
 			fitting = append(fitting, &p.records[i])
 		}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -152,6 +153,21 @@ func TestAScheduleRepeatsAndIsKept(t *testing.T) {
 	if runs[0].Bad != 0 || runs[1].Bad != 1 || runs[1].Began.Sub(runs[0].Began) < time.Second || !kept.Due.Equal(runs[1].Began.Add(time.Second)) {
 		t.Errorf("the runs were %+v, and the next is due %v", runs, kept.Due)
 	}
+}
+
+func TestAScheduleSaysWhenItIsDueBeforeItsFirstRun(t *testing.T) {
+	r := newRig(t)
+	_, last, err := r.verify(Verification{Every: time.Hour}, "/")
+	must(0, err)
+	ctx, stop := context.WithCancel(t.Context())
+	how := Verification{Store: r.store, Every: 3 * time.Hour}
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	defer stop()
+	watching.Go(func() { _ = Watch(ctx, r.client, how, "/", r, func(Result, error) error { return nil }) })
+	gatewaytest.Eventually(t, "the longer period is kept", func() bool {
+		return must(History(t.Context(), r.client))[0].Due.Equal(last.Began.Add(how.Every))
+	})
 }
 
 func TestOtherToolsAcceptTheManifests(t *testing.T) {

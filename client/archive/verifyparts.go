@@ -2,10 +2,13 @@ package archive
 
 import (
 	"context"
+	"path"
 	"slices"
+	"strings"
 
 	"ledgerline/client"
 	"ledgerline/client/walk"
+	"ledgerline/meta"
 )
 
 // This file has Verify name the parts of deposits. They are kept with a run's result and not in the set of bad
@@ -47,6 +50,8 @@ func isNotedPart(e *walk.Entry) bool {
 func (v *verifier) countPart(e *walk.Entry) error {
 	found := Finding{Path: e.Path(), Condition: Part}
 	switch {
+	case e.Attr.Digest == (meta.Digest{}) && strings.HasPrefix(path.Base(path.Dir(found.Path)), UploadPrefix):
+		return nil
 	case e.Note.(deposited).isOverdue(&e.Attr):
 		found.Detail = partDetail
 	case isPartial(e):

@@ -35,6 +35,8 @@ type Walker struct {
 	// Ahead bounds the entries that have been listed and not yet reached. Zero is a good default.
 	// One page of each directory above the entry in hand comes on top of that.
 	Ahead int
+	// Weigh, unless nil, says for how many more entries one counts.
+	Weigh func(*Entry) int
 
 	// List, unless nil, takes the place of a directory's listing. It returns the entries that follow a name, in order,
 	// and the name after which to go on, which is empty at the end.
@@ -194,9 +196,13 @@ func (r *run) fetch(page *Page) {
 		return
 	}
 	page.More = page.next != nil
+	cost := pageCost + len(page.Entries)
+	for i := 0; r.Weigh != nil && i < len(page.Entries); i++ {
+		cost += r.Weigh(page.Entries[i])
+	}
 	r.change(func() {
-		r.held += pageCost + len(page.Entries) - page.cost
-		page.cost = pageCost + len(page.Entries)
+		r.held += cost - page.cost
+		page.cost = cost
 		for at := page; added != nil && at != added; at = at.next {
 			at.next.behind, at.behind = at.behind, at.next
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,11 +18,15 @@ import (
 // faultLogName is the file, among a machine's logs, that "judge" reads.
 const faultLogName = "faults.json"
 
+// settlingTime is left before the start for reaching the cell and comparing clocks.
+const settlingTime = 20 * time.Second
+
 type injectOptions struct {
 	plan, deployment, machine, dir string
 	backup                         string
 	startAt                        time.Time
 	stay                           time.Duration
+	again                          bool
 }
 
 func init() {
@@ -45,6 +50,7 @@ and when, is then in logs/` + faultLogName + ` under --dir.`,
 	flags.StringVar(&o.backup, "backup", "", "the `file` that the deployment was imported from, such as one that \"sow\" wrote")
 	flags.TimeVar(&o.startAt, "start-at", time.Time{}, []string{time.RFC3339}, "the RFC 3339 time at which the plan and the load begin")
 	flags.DurationVar(&o.stay, "stay", 5*time.Minute, "how long to serve after the plan, for the load's last checks")
+	flags.BoolVar(&o.again, "again", false, "go on with the data that an earlier inject left in --dir, if there is one, and import nothing then")
 	for _, name := range []string{"plan", "deployment", "machine", "dir", "start-at"} {
 		command.MarkFlagRequired(name)
 	}
@@ -61,13 +67,16 @@ func (o *injectOptions) run(ctx context.Context) error {
 		return fmt.Errorf("the plan is for the machines %v", plan.Machines)
 	}
 	err = os.Mkdir(o.dir, 0o755)
+	if errors.Is(err, fs.ErrExist) && o.again {
+		o.backup, err = "", nil
+	}
 	if err != nil {
 		return err
 	}
 	starting, cancel := context.WithDeadline(ctx, o.startAt)
 	defer cancel()
 	c, err := cell.Start(starting, cell.Options{
-		Dir: o.dir, Part: o.machine, Deployment: o.deployment, Backup: o.backup,
+		Dir: o.dir, Part: o.machine, Deployment: o.deployment, Backup: o.backup, WholeBy: o.startAt.Add(-settlingTime),
 		Seed: plan.Seed, Volumes: cell.NeedsVolumes(plan.Faults), Progress: os.Stderr,
 	})
 	if err != nil {

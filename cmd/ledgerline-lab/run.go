@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ledgerline/internal/lab/cell"
+	"ledgerline/internal/lab/load"
 	"ledgerline/internal/lab/sow"
 	"ledgerline/internal/lab/workload"
 )
@@ -30,7 +31,7 @@ type runOptions struct {
 	startAt                       time.Time
 	state, record, profiles       string
 	sow, locators                 bool
-	share                         int
+	share, sample                 int
 }
 
 func init() {
@@ -61,6 +62,7 @@ A run that fails keeps its logs, and says where.`,
 	flags.BoolVar(&o.sow, "sow", false, "have the stores computed from the seed, and not filled; with --config, use a cluster that was sown")
 	flags.BoolVar(&o.locators, "locators", false, locatorsUsage)
 	flags.IntVar(&o.share, "share", 0, "use this share of a sown cluster, from 1 (default: the I of --part)")
+	flags.IntVar(&o.sample, "sample", load.MostSampled, "with --sow, read back about so many of the files that the run has left alone")
 	flags.StringVar(&o.profiles, "profiles", "", "write each local node's processor and allocation profiles, of the 10 s after the warm-up, to this `folder`")
 	flags.StringVar(&o.record, "record", "", recordUsage)
 	root.AddCommand(command)
@@ -70,6 +72,9 @@ func (o *runOptions) run(ctx context.Context, path string) error {
 	w, err := o.workload(path)
 	if err != nil {
 		return err
+	}
+	if o.sample < 1 || o.sample > load.MostSampled {
+		return fmt.Errorf("--sample must be from 1 to %d", load.MostSampled)
 	}
 	if o.isFresh() && (o.state != "" || o.part.count > 1 || o.record != "") {
 		return errors.New("--state, --part and --record need --config")
@@ -84,6 +89,7 @@ func (o *runOptions) run(ctx context.Context, path string) error {
 	t := newTrial(o, w)
 	o.volumes = cell.NeedsVolumes(cell.Schedule(w.Faults))
 	o.faultless = len(w.Faults) == 0 && !o.sow
+	o.unjudged = o.noChecker && o.record == ""
 	return o.with(ctx, w.Seed, func(s *service) error {
 		if o.record != "" {
 			return keepRecord(ctx, s, o.record, func(r *record) (time.Time, error) {

@@ -29,6 +29,8 @@ type site struct {
 	quiet bool
 	// faultless says that no fault will be done, so that a release's programs can run a fresh cell.
 	faultless bool
+	// unjudged says that another lab gives the verdict on a running cluster's ejections.
+	unjudged bool
 	// sowing, unless nil, is what a fresh cell begins with.
 	sowing *sow.Plan
 }
@@ -60,7 +62,13 @@ func (s *site) with(ctx context.Context, seed int64, work func(*service) error) 
 	if s.dir != "" || s.upArgs != "" || s.cells != 1 || s.machines != 0 {
 		return errors.New("--dir, --cells, --machines and --up are for a fresh cell, not for --config")
 	}
-	c, err := cell.Observe(ctx, s.config, os.Stderr)
+	var c *cell.Cell
+	var err error
+	if s.unjudged {
+		c, err = cell.Glance(ctx, s.config)
+	} else {
+		c, err = cell.Observe(ctx, s.config, os.Stderr)
+	}
 	if err != nil {
 		return err
 	}

@@ -69,7 +69,7 @@ func writeSowing(path string, plan sow.Plan) error {
 }
 
 // openShare returns a share, counted from 1, of the plan that a cluster was sown by.
-func openShare(ctx context.Context, config *client.Config, share int) (*load.Namespace, error) {
+func openShare(ctx context.Context, config *client.Config, share, sampled int) (*load.Namespace, error) {
 	c, err := client.Dial(ctx, config, client.Options{})
 	if err != nil {
 		return nil, err
@@ -90,5 +90,5 @@ func openShare(ctx context.Context, config *client.Config, share int) (*load.Nam
 		return nil, fmt.Errorf("there is no share %d: the cluster was sown with %d", share, plan.Shares)
 	}
 	say("using share %d of %d, with %d files", share, plan.Shares, plan.Namespace.Files)
-	return load.NewSown(plan, share-1), nil
+	return load.NewSown(plan, share-1, sampled), nil
 }

@@ -71,7 +71,7 @@ func (t *trial) run(ctx context.Context, s *service) error {
 func (t *trial) prepareNamespace(ctx context.Context) (err error) {
 	switch {
 	case t.options.sow:
-		t.ns, err = openShare(ctx, t.service.config, t.options.share)
+		t.ns, err = openShare(ctx, t.service.config, t.options.share, t.options.sample)
 	case t.options.state != "":
 		t.ns, err = load.Restore(t.options.state)
 	default:
@@ -92,7 +92,7 @@ func (t *trial) load(ctx context.Context) (drained bool, err error) {
 	w, config := t.workload, t.service.config
 	count := t.connections()
 	say("opening %d sessions on %d connections", w.Sessions, count)
-	conns, hangUp, err := load.Dial(ctx, config, count)
+	conns, hangUp, err := load.Dial(ctx, config, count, t.ns.Volumes()...)
 	if err != nil {
 		return false, err
 	}

@@ -36,6 +36,7 @@ var advice = map[meta.Code]string{
 	meta.Retained:        "retention or a legal hold locks it; `ledgerline stat` shows which, and until when",
 	meta.CursorExpired:   "those changes are no longer kept; list the directory afresh, and watch without --cursor",
 	meta.CrossVolume:     "it would cross the edge of a cell, a vault or a quota, or enter a default retention; copy instead",
+	meta.AuditFull:       "the audit log is full, and this request changed nothing; an administrator must see to its archiver, as `ledgerline status` says",
 	meta.SessionEnded:    "the command was cut off for too long, and this request changed nothing; run it again",
 	meta.StaleRequest:    "this request changed nothing; run the command again",
 	meta.Overloaded:      "the cell is too busy, and this request changed nothing; retry in a moment",
@@ -68,7 +69,7 @@ func advise(err error) error {
 	case errors.Is(err, blob.ErrShared):
 		return fmt.Errorf("%w; close it with `chmod go-w`, or use another folder", err)
 	case errors.Is(err, blob.ErrNotOwner):
-		return fmt.Errorf("%w; other users work through root's mount", err)
+		return fmt.Errorf("%w; other users work through root's mount, or through S3 with a key from an administrator (see docs/using/S3.md)", err)
 	case errors.Is(err, blob.ErrClosed):
 		return fmt.Errorf("%w; wait for `ledgerline store set`, or run it again if it was interrupted", err)
 	case errors.Is(err, blob.ErrOtherFounding):

@@ -32,7 +32,7 @@ func (o *backupOptions) addScratch(cmd *cobra.Command, usual string) {
 
 func (o *backupOptions) addRate(cmd *cobra.Command) {
 	o.rate = 16 << 20
-	cmd.Flags().Var(&o.rate, "rate", "the most that is read from the cell's stores each second")
+	cmd.Flags().Var(&o.rate, "rate", "the most that is read from each cell's stores in a second")
 }
 
 // job shows its progress on standard error, in JSON if the results are.

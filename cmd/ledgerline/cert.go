@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"path/filepath"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -38,7 +39,10 @@ func issueCommand() *cobra.Command {
 		Long: `Make a client's key, certificate and client.toml. It needs no running cell.
 
 Sessions belong to the name, so give each client its own. To renew, issue the same
-name to the same --out: a running client takes it up, and keeps its sessions.`,
+name to the same --out: a running client takes it up, and keeps its sessions.
+
+With --s3 the folder is for ledgerline-s3, and must not reach the user. She gets only
+the access key and the secret that are printed. A renewal keeps those.`,
 		Args: cobra.ExactArgs(1),
 	}
 	var caller meta.Caller
@@ -50,6 +54,7 @@ name to the same --out: a running client takes it up, and keeps its sessions.`,
 	flags.Uint32Var(&caller.UID, "uid", 0, "the user")
 	flags.Uint32Var(&caller.GID, "gid", 0, "the group")
 	flags.BoolVar(&caller.Admin, "admin", false, "make an administrator, who may act as any user and steer the cell")
+	forS3 := flags.Bool("s3", false, "make an access key too; --out is then a subfolder of the --keys of ledgerline-s3")
 	asJSON := jsonFlag(cmd)
 	cmd.MarkFlagRequired("out")
 	cmd.MarkFlagDirname("out")
@@ -66,11 +71,21 @@ name to the same --out: a running client takes it up, and keeps its sessions.`,
 		if *validFor <= 0 {
 			return errors.New("--valid-for must be positive")
 		}
+		printer := newPrinter(cmd.OutOrStdout(), *asJSON)
+		if *forS3 {
+			certificate, key, err := deploy.Folder(*dir).IssueForS3(caller, time.Now().Add(*validFor), *out)
+			if err != nil {
+				return err
+			}
+			issued := issuedOf(certificate, caller)
+			issued["access_key_id"], issued["secret_access_key"] = key.ID, key.Secret
+			err = printer.record(issued, fmt.Sprintf("# %s expires %s\n%s", pki.Serial(certificate), expiryOf(certificate), strings.TrimSpace(key.Variables())))
+			return cmp.Or(err, printer.Flush())
+		}
 		certificate, err := deploy.Folder(*dir).Issue(caller, time.Now().Add(*validFor), *out)
 		if err != nil {
 			return err
 		}
-		printer := newPrinter(cmd.OutOrStdout(), *asJSON)
 		err = printer.record(issuedOf(certificate, caller), fmt.Sprintf("%s expires %s: export %s=%s",
 			pki.Serial(certificate), expiryOf(certificate), configVariable, filepath.Join(*out, deploy.ClientConfigName)))
 		return cmp.Or(err, printer.Flush())

@@ -11,13 +11,13 @@ import (
 
 func init() {
 	cmd := &cobra.Command{Use: "chmod MODE PATH...", Short: "Set permissions, given in octal", GroupID: namespaceGroup, Args: cobra.MinimumNArgs(2)}
-	override := overrideFlag(cmd)
+	change := setAttrFlags(cmd)
 	root.AddCommand(writing(cmd, func(in *invocation) error {
 		var mode octalMode
 		if err := mode.Set(in.args[0]); err != nil {
 			return err
 		}
-		return in.changeEach(in.args[1:], meta.Request{Op: meta.OpSetAttr, Flags: override(), Set: meta.SetMode, Mode: uint32(mode)})
+		return change(in, in.args[1:], meta.Request{Set: meta.SetMode, Mode: uint32(mode)})
 	}))
 }
 

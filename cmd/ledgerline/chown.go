@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"os/user"
 	"strconv"
 	"strings"
 
@@ -12,25 +13,58 @@ import (
 
 func init() {
 	cmd := &cobra.Command{
-		Use: "chown [UID][:GID] PATH...", Short: "Set the owner or the group, given as numbers",
+		Use: "chown [OWNER][:GROUP] PATH...", Short: "Set the owner or the group",
+		Long:    "Set the owner or the group. A cell keeps only numbers, so a name is looked up in this machine's /etc/passwd or /etc/group.",
 		GroupID: namespaceGroup, Args: cobra.MinimumNArgs(2),
 	}
-	override := overrideFlag(cmd)
-	root.AddCommand(writing(cmd, func(in *invocation) error {
-		request := meta.Request{Op: meta.OpSetAttr, Flags: override()}
-		valid := true
-		parse := func(text string, set meta.Set) uint32 {
-			id, err := strconv.ParseUint(text, 10, 32)
-			if text != "" {
-				request.Set, valid = request.Set|set, valid && err == nil
-			}
-			return uint32(id)
+	change := setAttrFlags(cmd)
+	root.AddCommand(writing(cmd, func(in *invocation) (err error) {
+		var request meta.Request
+		owner, group, _ := strings.Cut(in.args[0], ":")
+		if owner != "" {
+			request.Set |= meta.SetUID
+			request.UID, err = parseID(owner, uidOfName)
 		}
-		user, group, _ := strings.Cut(in.args[0], ":")
-		request.UID, request.GID = parse(user, meta.SetUID), parse(group, meta.SetGID)
-		if !valid || request.Set == 0 {
-			return fmt.Errorf("%w: an owner is written 1000, 1000:100 or :100", meta.Invalid)
+		if err == nil && group != "" {
+			request.Set |= meta.SetGID
+			request.GID, err = parseID(group, gidOfName)
 		}
-		return in.changeEach(in.args[1:], request)
+		if err != nil {
+			return fmt.Errorf("%w: %s", meta.Invalid, printable(err.Error()))
+		}
+		if request.Set == 0 {
+			return fmt.Errorf("%w: an owner is written ada, ada:staff, 1000:100 or :100", meta.Invalid)
+		}
+		return change(in, in.args[1:], request)
 	}))
+}
+
+// parseID takes a number as it is, even if it is also a name.
+func parseID(text string, lookUp func(name string) (string, error)) (uint32, error) {
+	id, err := strconv.ParseUint(text, 10, 32)
+	if err == nil {
+		return uint32(id), nil
+	}
+	text, err = lookUp(text)
+	if err != nil {
+		return 0, err
+	}
+	id, err = strconv.ParseUint(text, 10, 32)
+	return uint32(id), err
+}
+
+func uidOfName(name string) (string, error) {
+	found, err := user.Lookup(name)
+	if err != nil {
+		return "", err
+	}
+	return found.Uid, nil
+}
+
+func gidOfName(name string) (string, error) {
+	found, err := user.LookupGroup(name)
+	if err != nil {
+		return "", err
+	}
+	return found.Gid, nil
 }

@@ -24,6 +24,7 @@ func TestCommands(t *testing.T) {
 		cell := gatewaytest.Start(t, 1)
 		cell.Decide(refuseKeepalives)
 		admin, user := cell.Config(gatewaytest.Admin), cell.Config(gatewaytest.User)
+		store := t.TempDir()
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
 			if d.Cmd == "outage" {
 				cell.Decide(func(int, []meta.Call) gatewaytest.Fate { return gatewaytest.NoMajority })
@@ -37,12 +38,12 @@ func TestCommands(t *testing.T) {
 			root.SetErr(new(strings.Builder))
 			for line := range strings.Lines(d.Input) {
 				resetFlags(root)
-				root.SetArgs(strings.Fields(line))
+				root.SetArgs(strings.Fields(strings.ReplaceAll(line, "STORE", store)))
 				if err := root.ExecuteContext(t.Context()); err != nil {
 					output.WriteString("ledgerline: " + err.Error() + "\n")
 				}
 			}
-			return varying.ReplaceAllString(output.String(), "…")
+			return varying.ReplaceAllString(strings.ReplaceAll(output.String(), store, "STORE"), "…")
 		})
 	})
 }

@@ -16,9 +16,11 @@ import (
 
 func init() {
 	cmd := &cobra.Command{
-		Use:   "evidence STATUS.json --authority FILE",
-		Short: "Check the evidence of ejections, with no cell running",
-		Long: `Check the evidence of every ejection in what an administrator's "status --json" printed.
+		Use:   "evidence RECEIPT|STATUS.json --authority FILE",
+		Short: "Check a deposit's receipt, or the evidence of ejections, with no cell running",
+		Long: `Check a receipt that "put --receipt" saved, and print what it proves. The command fails if any byte has been changed.
+
+Or check the evidence of every ejection in what an administrator's "status --json" printed.
 Each is proven, not provable (it rests on a trusted node's word), or FALSE, which fails the command.`,
 		GroupID: operatorGroup,
 		Args:    cobra.ExactArgs(1),
@@ -31,15 +33,19 @@ Each is proven, not provable (it rests on a trusted node's word), or FALSE, whic
 		if err != nil {
 			return err
 		}
+		out := newPrinter(cmd.OutOrStdout(), *asJSON)
+		if receipt := openReceipt(args[0]); receipt != nil {
+			defer receipt.Close()
+			return cmp.Or(checkReceipt(out, trust, receipt), out.Flush())
+		}
 		text, err := input.ReadText(args[0])
 		if err != nil {
 			return err
 		}
 		var status client.Status
 		if err := json.Unmarshal(text, &status); err != nil || len(status.Cells) == 0 {
-			return fmt.Errorf("%s is not what `ledgerline status --json` prints", args[0])
+			return fmt.Errorf("%s is neither a receipt nor what `ledgerline status --json` prints", args[0])
 		}
-		out := newPrinter(cmd.OutOrStdout(), *asJSON)
 		return cmp.Or(checkEvidence(out, trust, status.Cells), out.Flush())
 	}
 	root.AddCommand(cmd)

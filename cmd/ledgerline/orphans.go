@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ledgerline/client"
 	"ledgerline/internal/tools/backup"
 	"ledgerline/meta"
 )
@@ -17,7 +18,7 @@ import (
 // the volume its room a second time. Only a copy of the cell shows them. A count that confirms the bytes proves nothing, since an earlier one may have set those.
 func (in *invocation) addOrphans(cmd *cobra.Command, account uint64) error {
 	now, err := in.usageOf(account)
-	if err != nil || hasLostCount(now.Bytes) {
+	if err != nil || client.HasLostCount(now.Bytes) {
 		return err
 	}
 	o := &backupOptions{rate: 16 << 20}
@@ -81,7 +82,7 @@ func (in *invocation) usageOf(dir uint64) (meta.Usage, error) {
 // corrected returns the true value of a figure that has moved since it was counted. One that was lost has not moved.
 func corrected(now, then int64, counted uint64) uint64 {
 	switch {
-	case hasLostCount(now) || hasLostCount(then) || counted == meta.Uncounted:
+	case client.HasLostCount(now) || client.HasLostCount(then) || counted == meta.Uncounted:
 		return counted
 	case now >= then:
 		return addBytes(counted, uint64(now-then))

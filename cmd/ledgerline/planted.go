@@ -8,8 +8,9 @@ import (
 	"ledgerline/meta"
 )
 
-// statForLock is Stat for a path that is to be locked. It refuses one that passes another user's symlink: a lock
-// protects only real paths, so she could later make this one name something else. The caller must keep to the inode that it returns.
+// statForLock is Stat for a path that is to be locked, or whose tree is to be changed.
+// It refuses one that passes another user's symlink: a lock protects only real paths, so she could later make this one name something else.
+// The caller must keep to the inode that it returns.
 func (in *invocation) statForLock(path string) (*meta.Attr, error) {
 	request := meta.Request{Op: meta.OpStat, At: meta.Root}
 	rest := namesIn(path)

@@ -2,12 +2,14 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"ledgerline/client/archive"
+	"ledgerline/internal/tools/evidence"
 	"ledgerline/meta"
 )
 
@@ -28,6 +30,7 @@ With --manifest, a BagIt bag is checked whole, and nothing of it is deposited un
 	}
 	var manifests repeated
 	cmd.Flags().Var(&manifests, "manifest", "deposit only files that match a `FILE` of sha256sum or its kin, and name the others; or check a whole bag first, by its folder")
+	receipt := cmd.Flags().String("receipt", "", "then save in a `FILE` two variants' signatures over the digests and retentions of all at REMOTE, for \"evidence\"")
 	trustTimes, openStore := trustTimesFlag(cmd), storeFlag(cmd)
 	progressFlag(cmd)
 	root.AddCommand(writing(cmd, func(in *invocation) (err error) {
@@ -38,6 +41,11 @@ With --manifest, a BagIt bag is checked whole, and nothing of it is deposited un
 		if len(manifests) == 1 {
 			deposit.Manifest, err = archive.ReadManifest(manifests[0], in.args[0])
 		}
+		var sent evidence.Sent
+		if err == nil && *receipt != "" {
+			deposit.Placed = sent.Add
+			err = checkReceiptPossible(in, *receipt, in.args[1])
+		}
 		if err == nil {
 			deposit.Store, err = openStore(in.ctx, in.Client)
 		}
@@ -45,7 +53,18 @@ With --manifest, a BagIt bag is checked whole, and nothing of it is deposited un
 			return err
 		}
 		r := newReport(in, cmd, "copied")
-		return r.endCopy(archive.Put(in.ctx, deposit, in.args[0], in.args[1], r))
+		err = r.endCopy(archive.Put(in.ctx, deposit, in.args[0], in.args[1], r))
+		if err != nil || *receipt == "" {
+			return err
+		}
+		err = saveReceipt(in, r, *receipt, in.args[1], &sent)
+		if errors.Is(err, evidence.ErrNotAsSent) {
+			return advised{fmt.Errorf("no receipt can show the deposit as it is now: %w", err)}
+		}
+		if err != nil {
+			return advised{fmt.Errorf("the deposit is whole, but its receipt failed; run the command again: %w", err)}
+		}
+		return nil
 	}))
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ledgerline/client"
 	"ledgerline/internal/input"
 	"ledgerline/meta"
 )
@@ -72,13 +73,11 @@ func (in *invocation) showUsage(path string) error {
 	return in.out.record(usageRecord{path, volume, u.Account, u.Files, u.Bytes, u.FileLimit, u.ByteLimit, awaitsCount}, text)
 }
 
-func hasLostCount(figure int64) bool { return figure < 0 || figure == meta.Uncounted }
-
 func figureText(used int64, limit uint64, unit string) string {
-	if hasLostCount(used) && limit != 0 {
+	if client.HasLostCount(used) && limit != 0 {
 		return fmt.Sprintf("uncounted %s, which fill the limit of %d", unit, limit)
 	}
-	if hasLostCount(used) {
+	if client.HasLostCount(used) {
 		return "uncounted " + unit
 	}
 	if limit == 0 {
@@ -115,7 +114,7 @@ can then be renamed or linked across its edge. What it holds by then is counted 
 		if err == nil {
 			err = in.setQuota(path, change)
 		}
-		if err == nil && (hasLostCount(before.Files) || hasLostCount(before.Bytes)) {
+		if err == nil && (client.HasLostCount(before.Files) || client.HasLostCount(before.Bytes)) {
 			err = in.addOrphans(cmd, before.Account)
 		}
 		if err == nil {
@@ -151,7 +150,7 @@ func (in *invocation) setQuota(path string, change func(limits *meta.Usage)) err
 		return err
 	}
 	// A directory that was empty when its account was made is counted exactly, and a recount could only spoil that.
-	if awaitsCount || isNew && !in.isEmptySince(path, dir) || hasLostCount(limits.Files) || hasLostCount(limits.Bytes) {
+	if awaitsCount || isNew && !in.isEmptySince(path, dir) || client.HasLostCount(limits.Files) || client.HasLostCount(limits.Bytes) {
 		err = in.recount(path)
 	}
 	// The quota binds, just as one does that is below what the volume holds.

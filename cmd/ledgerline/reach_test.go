@@ -33,6 +33,7 @@ var tour = []struct {
 	{line: "touch /d/t"}, {line: "xattr set /d/t user.a " + strings.Repeat("v", meta.SmallXattrBytes)}, {line: "rm /d/t"},
 	{line: "undelete /d/t"}, {line: "trash drop /d"}, {line: "trash period 1d"},
 	{line: "quota shares ada 2"}, {line: "quota longest-term 30d"}, {line: "revoke ada"},
+	{line: "store set STORE"}, {line: "audit start"}, {line: "audit archiver --wait 100ms", until: meta.OpTrimAudit},
 }
 
 type onWrite func()
@@ -45,6 +46,7 @@ func (do onWrite) Write(p []byte) (int, error) {
 func TestEveryOperationIsReachable(t *testing.T) {
 	cell := gatewaytest.Start(t, 1)
 	t.Setenv(configVariable, cell.Config(gatewaytest.Admin))
+	store := t.TempDir()
 	var seen sync.Map
 	for _, step := range tour {
 		ctx, interrupt := context.WithCancel(t.Context())
@@ -60,7 +62,11 @@ func TestEveryOperationIsReachable(t *testing.T) {
 		if root.SetOut(io.Discard); step.until == 0 {
 			root.SetOut(onWrite(interrupt))
 		}
-		root.SetArgs(append(strings.Fields(step.line), "--json"))
+		args := strings.Fields(strings.ReplaceAll(step.line, "STORE", store))
+		if step.until != meta.OpTrimAudit { // the archiver prints nothing
+			args = append(args, "--json")
+		}
+		root.SetArgs(args)
 		if err := root.ExecuteContext(ctx); err != nil && step.until == 0 {
 			t.Errorf("%s: %v", step.line, err)
 		}
@@ -75,7 +81,7 @@ func TestEveryOperationIsReachable(t *testing.T) {
 
 func TestEveryCommandHasHelpAndJSON(t *testing.T) {
 	// These serve until they are stopped, or print for people alone.
-	withoutJSON := []string{"up", "warden", "mount", "console", "deploy", "inspect", "completion", "help"}
+	withoutJSON := []string{"up", "warden", "mount", "console", "archiver", "deploy", "inspect", "completion", "help"}
 	var visit func(*cobra.Command)
 	visit = func(parent *cobra.Command) {
 		for _, cmd := range parent.Commands() {

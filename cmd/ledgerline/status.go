@@ -76,6 +76,9 @@ func describeCell(cell health.Cell) string {
 	if cell.Rules != 0 {
 		fmt.Fprintf(&text, "  %s\n", describeVersions(cell.CellStatus))
 	}
+	if log := cell.AuditLog; log != nil {
+		fmt.Fprintf(&text, "  audit log: %d s behind, with %s of at most %s pages to archive\n", log.LagSeconds, commas(log.Pages), commas(log.Limit))
+	}
 	if len(cell.Unhardened) > 0 {
 		fmt.Fprintf(&text, "  further hardening not in use: %s\n", strings.Join(cell.Unhardened, ", "))
 	}

@@ -1,10 +1,8 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"strings"
 	"sync"
 	"time"
@@ -13,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ledgerline/blob"
+	"ledgerline/client"
 	"ledgerline/client/archive"
 	"ledgerline/client/walk"
 	"ledgerline/internal/input"
@@ -128,8 +127,7 @@ func (in *invocation) showTrashUsage(path string) error {
 		return err
 	}
 	g := reply.Gauges
-	byQuota := min(reply.Usage.ByteLimit, math.MaxUint64/meta.TrashFactor) * meta.TrashFactor
-	u := trashUsage{volume, g.VolumeBytes, cmp.Or(g.VolumeLimit, byQuota), uint64(max(g.Used, 0)), g.Room}
+	u := trashUsage{volume, g.VolumeBytes, client.TrashLimitOf(reply.Usage, g), uint64(max(g.Used, 0)), g.Room}
 	return in.out.record(u, fmt.Sprintf("the trash of %s holds %s\nthe metadata of your files and your trash takes %s",
 		printable(volume), sizeOutOf(u.Bytes, u.ByteLimit), sizeOutOf(u.RoomUsed, u.RoomLimit)))
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -13,14 +14,12 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"ledgerline/client"
 	"ledgerline/internal/core/quorum"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/orders"
 	"ledgerline/internal/daemon/warden"
 	"ledgerline/internal/input"
-	"ledgerline/internal/tools/console"
 	"ledgerline/internal/tools/deploy"
 	"ledgerline/internal/tools/planner"
 )
@@ -30,6 +29,8 @@ type upOptions struct {
 	daemon         string
 	console        string
 	equalShares    bool
+	servesS3       bool
+	s3             *localS3
 	shape          planner.Shape
 	executorMemory input.Bytes
 	ratedLoad      int
@@ -46,7 +47,7 @@ func init() {
 
 Every node is its own process on free loopback ports, and is restarted if it dies.
 Of four variants three have a seat, and the other takes that of one who is ejected.
-It serves the console on loopback, and prints its address.
+It serves the console on loopback, and prints its address. It archives the audit log, once that is started.
 DIR/client.toml is an administrator's configuration, and DIR/logs holds the logs.
 DIR/contents becomes the store of files' contents, unless the cluster names another.
 The same DIR again resumes the cluster, with the nodes and settings in DIR/cluster.toml;
@@ -54,6 +55,9 @@ a higher --cells adds cells to it. Its gateways keep their ports, and it waits 3
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			o.daemon, err = findDaemon()
+			if err == nil && o.servesS3 {
+				o.s3, err = findS3(o.dir, filepath.Dir(o.daemon), command.ErrOrStderr())
+			}
 			if err != nil {
 				return err
 			}
@@ -63,7 +67,8 @@ a higher --cells adds cells to it. Its gateways keep their ports, and it waits 3
 	o.addFlags(command)
 	o.flags.IntVar(&o.shape.Cells, "cells", 1, "the number of cells")
 	o.flags.StringVar(&o.programs, "programs", "", "the folder of the executors' programs (default this program's)")
-	o.flags.StringVar(&o.console, "console", "127.0.0.1:0", "the loopback `ADDRESS` of the console; port 0 is any that is free")
+	o.flags.StringVar(&o.console, "console", "", "the loopback `ADDRESS` of the console (default a free port, which DIR/"+consolePortName+" keeps for the next start)")
+	o.flags.BoolVar(&o.servesS3, "s3", false, "also serve S3 on loopback, as an ordinary user; DIR/s3.env has the address and the key")
 	// The comment on warden.EqualSharesUsage says what this gains, why it is off and when to turn it on (journal/containment.md).
 	o.flags.BoolVar(&o.equalShares, "equal-shares", false, warden.EqualSharesUsage)
 	command.MarkFlagRequired("dir")
@@ -123,6 +128,9 @@ func (o *upOptions) run(command *cobra.Command) error {
 	if err := o.serveConsole(command); err != nil {
 		return err
 	}
+	if err := startLocalArchiver(command, filepath.Join(o.dir, deploy.ClientConfigName)); err != nil {
+		return err
+	}
 	go renewAdministrator(command, deploy.Folder(o.dir))
 	go revokeSupersededOnceUp(command.Context(), deploy.Folder(o.dir))
 	announcer := &orders.Announcer{
@@ -131,8 +139,30 @@ func (o *upOptions) run(command *cobra.Command) error {
 		Line:     "ready: export LEDGERLINE_CONFIG=" + filepath.Join(o.dir, deploy.ClientConfigName),
 		Prepare:  func() error { return provideStore(command.Context(), o.dir) },
 	}
+	ctx, stop := context.WithCancelCause(command.Context())
+	defer stop(nil)
+	if o.s3 != nil {
+		announcer.Prepare = func() error { return o.prepareWithS3(ctx, stop) }
+		defer o.s3.running.Wait()
+	}
 	programs := warden.Programs{Daemon: o.daemon, ExecutorDir: cmp.Or(o.programs, filepath.Dir(o.daemon)), EqualShares: o.equalShares}
-	return deploy.Folder(o.dir).LocalOrders(layout, w.Authority()).Obey(command.Context(), w, programs, announcer)
+	err = deploy.Folder(o.dir).LocalOrders(layout, w.Authority()).Obey(ctx, w, programs, announcer)
+	if command.Context().Err() == nil {
+		err = cmp.Or(context.Cause(ctx), err)
+	}
+	stop(nil)
+	return err
+}
+
+// prepareWithS3 ends the cluster if the front end cannot start. It then never returns, so that nothing says "ready".
+func (o *upOptions) prepareWithS3(ctx context.Context, stop func(error)) error {
+	warning := provideStore(ctx, o.dir)
+	err := o.s3.start(ctx)
+	if err != nil {
+		stop(fmt.Errorf("--s3: %w", cmp.Or(warning, err)))
+		select {}
+	}
+	return warning
 }
 
 // renewPermits lets the cells of a layout, which may be nil, begin however long ago an import or a start that failed laid them out.
@@ -157,25 +187,6 @@ func renewAdministrator(command *cobra.Command, folder deploy.Folder) {
 			fmt.Fprintln(command.ErrOrStderr(), "warning: the administrator's certificate was not renewed:", err)
 		}
 	}
-}
-
-// serveConsole serves in the background. The cluster matters more, and outlives its failure.
-func (o *upOptions) serveConsole(command *cobra.Command) error {
-	config, err := client.LoadConfig(filepath.Join(o.dir, deploy.ClientConfigName))
-	if err != nil {
-		return err
-	}
-	endpoint, err := console.Listen(o.console, nil)
-	if err != nil {
-		return fmt.Errorf("--console: %w", err)
-	}
-	fmt.Fprintln(command.ErrOrStderr(), "console:", endpoint.URL())
-	go func() {
-		if err := console.Run(command.Context(), endpoint, config); err != nil {
-			fmt.Fprintln(command.ErrOrStderr(), "the console has stopped:", err)
-		}
-	}()
-	return nil
 }
 
 // layOut makes or resumes the layout, and keeps it at path.

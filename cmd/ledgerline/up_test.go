@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -33,6 +34,7 @@ func TestUpResumesAfterBeingKilled(t *testing.T) {
 	} else if cell := layout.Cells[0].Describe(); cell.Executors[3].Variant != "pagelog" || cell.RotateEvery != 24*time.Hour {
 		t.Errorf("by default the cell is %+v", cell)
 	}
+	consolePort := strings.TrimSpace(string(must(os.ReadFile(filepath.Join(dir, consolePortName)))))
 	first.Process.Kill()
 	first.Wait()
 
@@ -46,6 +48,9 @@ func TestUpResumesAfterBeingKilled(t *testing.T) {
 	}
 	if printed, err := ledgerline("ls", "/"); printed != "kept\n" {
 		t.Fatalf("after resuming, ls says %q, %v", printed, err)
+	}
+	if page := get(t, "http://127.0.0.1:"+consolePort+"/"); !strings.Contains(page, "<title>Ledgerline") {
+		t.Errorf("the console's former port serves %q", page)
 	}
 	second.Process.Signal(syscall.SIGTERM)
 	if err := second.Wait(); err != nil {

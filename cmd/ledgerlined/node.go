@@ -2,6 +2,9 @@ package main
 
 import (
 	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
 
 	"ledgerline/internal/core/incarnation"
 	"ledgerline/internal/core/monitor"
@@ -52,5 +55,16 @@ func buildGateway(kit *process.Kit) (node.Actor, error) {
 	}
 	earlier, _, keeper := resumeHighWater(kit)
 	gateway.KeepHighWater(actor, earlier, keeper.Keep)
+	go leaveOnRequest(actor)
 	return actor, nil
+}
+
+// leaveOnRequest lets a gateway take leave of its clients before SIGTERM ends it.
+func leaveOnRequest(actor node.Actor) {
+	requests := make(chan os.Signal, 1)
+	signal.Notify(requests, syscall.SIGTERM)
+	<-requests
+	signal.Reset(syscall.SIGTERM)
+	gateway.Leave(actor)
+	_ = syscall.Kill(os.Getpid(), syscall.SIGTERM) // a process can always signal itself
 }

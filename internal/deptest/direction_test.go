@@ -1,6 +1,10 @@
 package deptest
 
-import "testing"
+import (
+	"os"
+	"strings"
+	"testing"
+)
 
 const (
 	core    = "ledgerline/internal/core"
@@ -49,6 +53,19 @@ func TestImportsRunOneWay(t *testing.T) {
 		}
 		if !covered {
 			t.Errorf("there is no package in %s", rule.from)
+		}
+	}
+}
+
+// The S3 front end is a module of its own, so that its libraries and theirs can reach no other program.
+func TestThisModuleLacksTheS3FrontEndsLibraries(t *testing.T) {
+	required, err := os.ReadFile("../../go.mod")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, module := range []string{fronts + "/s3", "github.com/versity/", "github.com/gofiber/", "github.com/valyala/fasthttp"} {
+		if strings.Contains(string(required), module) {
+			t.Errorf("go.mod names %s, which a trusted program could then link", module)
 		}
 	}
 }

@@ -1,9 +1,17 @@
-# EV1: a liar that breaks its links and hides its timers keeps its seat too long
+# EV1: a liar that hides its timers seemed to keep its seat too long
 
-It is open. `ledgerline-lab simulate --ruses --seed 23` shows it. The seed began to fail when other changes of the core shifted the simulator's draws. Whether earlier commits had the bug was not tested.
+**Found** by `ledgerline-lab simulate --ruses --seed 23`, after other changes had shifted the simulator's draws. The evasion began at 5.0 s, and the holder still had its seat at 10.0.
 
-The evasion begins at 5.0 s. The holder gets a challenger only at 8.58 s, and still has its seat at 10.0. The whole run has 17 expiries.
+**The cause was the test's clock.** The whole run has 17 expiries. One decision at 7.1 s was void, which proves nothing against a holder, and the first lease ran out at 7.9 s.
+Until then the liar had no timer to hide, and sent what an honest holder sends. It got a challenger at 8.6 s, and lost its seat at 10.15.
 
-**The cause is not traced.** A hidden timer is found only by a sampled decision (`monitor/obligation/samples.go`). So either no timer ended in the first three seconds, and the test counts from before the fault's first effect, or the gap that each new link opens excused the samples.
+We had suspected the gap that each new link opens in the samples. It excused nothing. Both evasions that hide timers were timed on 234 seeds in which the liar had a seat to lose:
 
-The sweep expects this one failure, by its seed, its rule and its evasion. It must go once the judge, or the test, is mended.
+| | Least | Most |
+|---|---|---|
+| From the evasion's start to the first expiry | | 3.0 s |
+| From that expiry until three others vote | 0.36 s | 2.35 s |
+
+Only the two seeds whose first expiry came after 2.9 s took over 5 s in all. One of them broke no link.
+
+**The test** still allows 5 s from the start. It now also waits until 3 s after the first expiry, for these two evasions alone. The judge is unchanged.

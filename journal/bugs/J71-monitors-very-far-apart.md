@@ -8,10 +8,12 @@ It was suspected from reading the journal and the code. In the simulator, with t
 
 The stamp leads proven time by 500 ms at most, and a round trip counts for 400 ms at most in the limits of the leader.
 
-## Why it is open
+## The fix
 
-The same 400 ms bound the timeout of elections, so all would have to grow together. No lease ends early, and the promise is made for 100 ms.
+The stamp may lead by 1.25 s, and a round trip counts for up to a second. The lead alone mended the clock's own test, but a simulated lease still ended 6.1 s late:
+the leader took every commit of 600 ms for a stall, and stopped lease time. With both, leases end 1.2 to 1.9 s late at 600 ms, in six seeds.
+The timeout of elections, and a follower's patience with a leader that commits nothing, keep their bound of 400 ms. An election at that distance has not been tried.
 
 ## Test
 
-`clock.TestLeaseTimeKeepsPaceWithMonitorsOverHalfASecondApart` is expected to fail.
+`clock.TestLeaseTimeKeepsPaceWithMonitorsOverHalfASecondApart` and `sim.TestLeasesEndWithMonitorsOverHalfASecondApart`.

@@ -19,3 +19,7 @@ To carry the folder's noted revocations into the new log would have mended neith
 **SA1 is closed.** We had looked for more signs that a cell has begun, and each left a folder that had none. The question is now turned round: the first cell begins only where a permit, however old, shows that the folder would have got a note.
 A note in any machine's folder within the deployment's counts too, since wardens may run on those, and `begin` used to remove it. The cost falls on a cluster that 0.5.0 laid out and that never started: it must be laid out again, and has nothing to lose.
 Nothing else reads the permit, so such a folder serves every other command as before (`deploy.TestTheFirstCellBeginsOnlyInAFolderThatHasAPermit`).
+
+**The rest of TL3 is closed.** After a later cell had begun again, `collect` and `store set` refused the whole cluster's store for good, since that had the marker of the cell's first founding.
+That check is older than the eras in blobs' names. By those, the cell's former self is just another history, whose blobs are spared. So only the first cell's founding is checked now, and a start still warns of the forgotten saves.
+`blob.TestASecondCellThatBeganAgainCollectsNothingOfItsFormerSelf` had demanded the refusal. It now demands that the old blob outlasts two collections and a `store set`.

@@ -23,7 +23,7 @@ var notBugs = []string{"P1", "P2", "P3", "P4", "P5", "S3", "EC2"}
 
 func TestEveryBugInTheManualIsAKnownIssue(t *testing.T) {
 	for _, bug := range unlistedBugs(t, os.DirFS("../..")) {
-		t.Errorf("%s is no row of the README's known issues; if it is fixed, remove its caveat", bug)
+		t.Errorf("%s is no row of the known issues, in the README or in docs/KNOWN-ISSUES.md; if it is fixed, remove its caveat", bug)
 	}
 }
 
@@ -35,12 +35,13 @@ func TestEveryTestInTheManualExists(t *testing.T) {
 
 func TestUnlistedBugsAreFound(t *testing.T) {
 	tree := fstest.MapFS{
-		"README.md":    {Data: []byte("| B1 | early |\n\n## Known issues\n| F2a, F2b | Unlike K12. |\n")},
-		"docs/A.md":    {Data: []byte("P5 on S3 is broken by F2a, F2b and F2 (K12, B1). `X1` [Why](../journal/J9-a.md).\n")},
-		"journal/B.md": {Data: []byte("J9 is fixed.\n")},
+		"README.md":            {Data: []byte("| B1 | early |\n\n## Known issues\n| F2a, F2b | Unlike K12. |\n")},
+		"docs/A.md":            {Data: []byte("P5 on S3 is broken by F2a, F2b and F2 (K12, B1, C3). `X1` [Why](../journal/J9-a.md).\n")},
+		"docs/KNOWN-ISSUES.md": {Data: []byte("| C3 | Like F2a and D4. |\n")},
+		"journal/B.md":         {Data: []byte("J9 is fixed.\n")},
 	}
 	got := unlistedBugs(t, tree)
-	want := []string{"docs/A.md: F2", "docs/A.md: K12", "docs/A.md: B1"}
+	want := []string{"docs/A.md: F2", "docs/A.md: K12", "docs/A.md: B1", "docs/KNOWN-ISSUES.md: D4"}
 	if !slices.Equal(got, want) {
 		t.Errorf("found %q; want %q", got, want)
 	}
@@ -61,7 +62,8 @@ func TestMissingTestsAreFound(t *testing.T) {
 
 // unlistedBugs gives each ID in the manual's prose that heads no row of the known issues, as "PAGE: ID".
 func unlistedBugs(t *testing.T, tree fs.FS) (unlisted []string) {
-	_, issues, _ := strings.Cut(read(t, tree, "README.md"), "\n## Known issues\n")
+	_, worst, _ := strings.Cut(read(t, tree, "README.md"), "\n## Known issues\n")
+	issues := worst + read(t, tree, "docs/KNOWN-ISSUES.md")
 	listed := bugID.FindAllString(strings.Join(firstCell.FindAllString(issues, -1), ""), -1)
 	for _, page := range manual(t, tree) {
 		for _, id := range bugID.FindAllString(link.ReplaceAllString(prose(t, tree, page), "]"), -1) {

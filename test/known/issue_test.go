@@ -19,21 +19,28 @@ func TestEveryKnownIssueHasATestAndEveryTestARow(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
+	page, err := os.ReadFile("../../docs/KNOWN-ISSUES.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, worst, _ := strings.Cut(string(readme), "\n## Known issues\n")
 	var described []string
-	for _, row := range regexp.MustCompile(`(?m)^ *\| *([^|]*?) *\|`).FindAllStringSubmatch(section, -1) {
+	for _, row := range regexp.MustCompile(`(?m)^ *\| *([^|]*?) *\|`).FindAllStringSubmatch(worst+string(page), -1) {
 		if !slices.Contains([]string{"Bug", "Limit", "---"}, row[1]) {
 			described = append(described, strings.Split(row[1], ", ")...)
 		}
 	}
-	for _, bug := range described {
+	for n, bug := range described {
+		if slices.Contains(described[:n], bug) {
+			t.Errorf("%s has two rows", bug)
+		}
 		if !slices.ContainsFunc(issues, func(i issue) bool { return i.bug == bug }) {
 			t.Errorf("issues.txt has no test of %s", bug)
 		}
 	}
 	for _, i := range issues {
 		if !slices.Contains(described, i.bug) {
-			t.Errorf("the README's known issues lack %s", i.bug)
+			t.Errorf("neither the README nor docs/KNOWN-ISSUES.md has a row for %s", i.bug)
 		}
 	}
 	scripts, err := os.ReadDir("scripts")

@@ -12,7 +12,7 @@ import (
 
 const (
 	durationsPath    = "test/run/durations.txt"
-	durationsHeading = "# How long the longer tests take, so that they can start first. `make test RACE=1 FLAGS=-record` updates it. It may be stale.\n"
+	durationsHeading = "# How long the longer tests take, so that they can start first. `make test ALL=1 RACE=1 FLAGS=-record` updates it. It may be stale.\n"
 
 	// These are expected of a test that the table lacks.
 	usualCell = 30 * time.Second

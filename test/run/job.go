@@ -22,7 +22,7 @@ type job struct {
 	program   string
 	race      bool
 	class     class
-	// expected decides the order, and what is quick. Nothing else may depend on it, since it can be stale.
+	// expected decides the order, and what is quick or long. Nothing else may depend on it, since it can be stale.
 	expected time.Duration
 }
 

@@ -19,10 +19,10 @@ import (
 
 // options are the command line.
 type options struct {
-	packages                    []string
-	tests                       string
-	race, quick, strict, record bool
-	seed                        int64
+	packages                           []string
+	tests                              string
+	race, quick, short, strict, record bool
+	seed                               int64
 	// width is how many cores a lane has. If it is 0 the runner chooses.
 	width int
 	hunt  span
@@ -32,7 +32,8 @@ func main() {
 	var o options
 	flag.StringVar(&o.tests, "tests", ".", "a `pattern` of the tests to run, as for go test -run")
 	flag.BoolVar(&o.race, "race", false, "use the race detector too")
-	flag.BoolVar(&o.quick, "quick", false, "run only the short tests, and a few cells")
+	flag.BoolVar(&o.quick, "quick", false, "run only the shortest tests, and a few cells")
+	flag.BoolVar(&o.short, "short", false, "leave out the long tests")
 	flag.BoolVar(&o.strict, "strict", false, "fail a test that is skipped, unless plan.go lists it")
 	flag.BoolVar(&o.record, "record", false, "write the tests' durations to "+durationsPath)
 	flag.Int64Var(&o.seed, "seed", 1, "the seed of the loads and faults of ./test")

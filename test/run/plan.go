@@ -86,6 +86,8 @@ var (
 
 	// quickCells are the long tests that `make quick` runs all the same.
 	quickCells = anyOf(`test:TestEachKindOfLieIsFound`, `cmd/ledgerline:TestUpResumesAfterBeingKilled`)
+	// essential are the long tests that a plain `make test` runs all the same.
+	essential = anyOf(`test:TestActiveIsReplaced`, `internal/variant/(lsm|btree|isam|pagelog):TestConformance`)
 
 	// mayBeSkipped are the tests and subtests that can be skipped even for root on a machine with every tool.
 	mayBeSkipped = anyOf(
@@ -111,6 +113,8 @@ const (
 	sweepSeeds, raceSweepSeeds = 640, 4
 	// quickLimit is the longest that a test of `make quick` is expected to take.
 	quickLimit = 3 * time.Second
+	// shortLimit is the same for a plain `make test`, which should end within 30 minutes on 4 cores.
+	shortLimit = 10 * time.Second
 )
 
 func anyOf(patterns ...string) *regexp.Regexp {
@@ -143,11 +147,15 @@ func (j job) isQuick() bool {
 	return quickCells.MatchString(j.id()) || (j.class == timed || j.class == cell) && j.expected <= quickLimit
 }
 
+func (j job) isLong() bool {
+	return j.class != builds && j.expected > shortLimit && !essential.MatchString(j.id())
+}
+
 // wants reports whether the options ask for a job whose name they match.
 func (o options) wants(j job) bool {
 	id := j.id()
 	switch {
-	case o.quick && !j.isQuick():
+	case o.quick && !j.isQuick(), o.short && j.isLong():
 		return false
 	case neverWithDetector.MatchString(id):
 		return !j.race

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"slices"
+	"time"
 
+	"ledgerline/internal/core/bulk"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 )
@@ -53,6 +55,11 @@ type download struct {
 	// slack is what is left of the time that its parts may take, all together, beyond the patience for each.
 	slack node.Ticks
 	data  []byte
+	// asked is the size of the last part that was asked for.
+	asked int
+	// isPaused says that the next has waited for the budget since pausedAt.
+	isPaused bool
+	pausedAt node.Ticks
 	// isLate says that it has missed a deadline, so that another source may be tried beside it.
 	// isRetry marks such a try until its first part comes or is late. There is one at a time.
 	isLate, isRetry bool
@@ -91,6 +98,7 @@ func (mgr *Manager) fetch() {
 		f.sourcedAt = mgr.ticks
 	}
 	for number := mgr.logged + 1; !mgr.executing && number <= mgr.logged+fetchAhead && mgr.certificates[number] != nil; number++ {
+		mgr.resume(number)
 		if mgr.held[number] != nil || mgr.waitsForTurn(number) || f.has(func(d *download) bool { return d.number == number && !d.isLate }) {
 			continue
 		}
@@ -102,7 +110,19 @@ func (mgr *Manager) fetch() {
 		if source == "" {
 			return
 		}
-		mgr.download(number, source, isRetry)
+		if mgr.mayAskForPart(source, number) {
+			mgr.download(number, source, isRetry)
+		}
+	}
+}
+
+// resume asks for a checkpoint's next parts, if the budget allows. The wait for that does not count against their sources.
+func (mgr *Manager) resume(number uint64) {
+	for _, d := range mgr.fetcher.pending {
+		if d.number == number && d.isPaused && mgr.mayAskForPart(d.source, number) {
+			d.deadline += mgr.ticks - d.pausedAt
+			mgr.askForPart(d)
+		}
 	}
 }
 
@@ -116,7 +136,7 @@ func (f *fetcher) indexOf(number uint64, source string) int {
 func (mgr *Manager) expireDownloads() {
 	f := &mgr.fetcher
 	for _, d := range f.pending {
-		if mgr.ticks <= d.deadline || d.source == "" || d.isLate {
+		if mgr.ticks <= d.deadline || d.source == "" || d.isPaused || d.isLate {
 			continue
 		}
 		mgr.avoid(d.source, avoidTicks)
@@ -130,7 +150,7 @@ func (mgr *Manager) expireDownloads() {
 		d.isLate, d.isRetry, d.deadline = true, false, mgr.ticks+lateTicks
 	}
 	f.pending = slices.DeleteFunc(f.pending, func(d *download) bool {
-		return mgr.ticks > d.deadline || d.number <= mgr.logged || mgr.held[d.number] != nil
+		return mgr.ticks > d.deadline && !d.isPaused || d.number <= mgr.logged || mgr.held[d.number] != nil
 	})
 	if len(f.pending) == 0 {
 		f.lateRetries, f.retryAt = 0, 0
@@ -154,16 +174,43 @@ func (mgr *Manager) download(number uint64, source string, isRetry bool) {
 		// A source reads all of a checkpoint before it sends any, so no fixed patience would do for every size.
 		d.slack = fetchTicks * node.Ticks(mgr.certificates[number].Size/uint64(mgr.partBytes))
 	}
+	mgr.renewDeadline(d)
 	mgr.askForPart(d)
 }
 
-func (mgr *Manager) askForPart(d *download) {
+func (mgr *Manager) renewDeadline(d *download) {
 	d.deadline = mgr.ticks + min(d.patience, avoidTicks) + d.slack
 	if d.isLate {
 		d.deadline = mgr.ticks + lateTicks
 	}
+}
+
+// awaitNextPart renews a source's time only for each usual part's worth. A smaller one earns it
+// no more than the budget and the distance take, or a liar could draw a checkpoint out piece by piece.
+func (mgr *Manager) awaitNextPart(d *download, got int) {
+	d.deadline += bulk.PieceTicks + 2*node.Ticks(time.Duration(mgr.view.GetDistanceMs())*time.Millisecond/node.Tick)
+	if len(d.data)%mgr.partBytes < got {
+		d.slack = min(d.slack, max(d.deadline-mgr.ticks, 0))
+		mgr.renewDeadline(d)
+	}
+	d.isPaused, d.pausedAt = true, mgr.ticks
+	mgr.resume(d.number)
+}
+
+func (mgr *Manager) askForPart(d *download) {
 	request := &wire.CheckpointRequest{Number: d.number, Offset: uint64(len(d.data))}
+	d.asked, d.isPaused = mgr.partBytes, false
+	if mgr.isPaced(d.source) && !mgr.isFresh(d.number) {
+		d.asked = min(d.asked, mgr.budget.Piece())
+		request.LimitBytes = uint32(d.asked)
+	}
+	mgr.pay(d.source, mgr.priceOf(d))
 	mgr.env.Send(d.source, &wire.Message{Body: &wire.Message_CheckpointRequest{CheckpointRequest: request}})
+}
+
+// priceOf is the size that a download's next part should have.
+func (mgr *Manager) priceOf(d *download) int {
+	return min(d.asked, max(int(mgr.certificates[d.number].GetSize())-len(d.data), 0))
 }
 
 // holderOf picks a peer that should have a checkpoint: one that has applied it,
@@ -195,13 +242,21 @@ func (mgr *Manager) peers() (peers []*wire.Member) {
 func (mgr *Manager) receivePart(from string, part *wire.CheckpointPart) {
 	f := &mgr.fetcher
 	i := f.indexOf(part.Number, from)
-	if i < 0 || part.Offset != uint64(len(f.pending[i].data)) {
+	if i < 0 || f.pending[i].isPaused || part.Offset != uint64(len(f.pending[i].data)) {
 		return
 	}
 	d := f.pending[i]
+	// One of another size may answer an earlier request.
+	fills := func(limit int) bool { return uint64(len(part.Data)) == min(part.Size-part.Offset, uint64(limit)) }
+	if part.Statement != nil && !fills(d.asked) && !fills(mgr.partBytes) {
+		return
+	}
 	verdict := mgr.judgePart(d, part)
-	if d.isRetry && (verdict == partial || verdict == complete) {
-		f.lateRetries = 0
+	if verdict == partial || verdict == complete {
+		if d.isRetry {
+			f.lateRetries = 0
+		}
+		mgr.pay(from, max(len(part.Data)-d.asked, 0))
 	}
 	d.isRetry = false
 	switch verdict {
@@ -210,12 +265,12 @@ func (mgr *Manager) receivePart(from string, part *wire.CheckpointPart) {
 			return rival.number == d.number && rival.isLate && len(rival.data) < len(d.data)
 		})
 		f.sourcedAt = mgr.ticks
-		d.slack = min(d.slack, max(d.deadline-mgr.ticks, 0))
-		mgr.askForPart(d)
+		mgr.awaitNextPart(d, len(part.Data))
 		return
 	case lacking:
 		// It may be a moment from having it: wait that moment before asking anyone again.
 		mgr.avoid(from, node.Tenth)
+		mgr.pay(from, -mgr.priceOf(d))
 		d.source, d.isLate, d.deadline = "", false, mgr.ticks+2
 		return
 	case cheating:
@@ -250,7 +305,7 @@ func (mgr *Manager) judgePart(d *download, part *wire.CheckpointPart) verdict {
 	}
 	// A single part is checked against the digest at once. More are gathered only up to the certified size.
 	if !bytes.Equal(part.Statement.Digests, slices.Concat(c.Chain, c.Digest)) ||
-		part.Size > max(c.Size, uint64(mgr.partBytes)) || part.Offset > part.Size || uint64(len(part.Data)) != min(part.Size-part.Offset, uint64(mgr.partBytes)) {
+		part.Size > max(c.Size, uint64(mgr.partBytes)) || part.Offset > part.Size {
 		return cheating
 	}
 	if d.data == nil {

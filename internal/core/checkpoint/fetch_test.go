@@ -56,3 +56,97 @@ func TestASilentMachineCostsAnExecutorThatCatchesUpLittleTime(t *testing.T) {
 		t.Errorf("it took %v", took.Duration())
 	}
 }
+
+// pacedBench is an executor that lacks some old checkpoints of 1 MiB, which come from other machines.
+type pacedBench struct {
+	*bench
+	changes []byte
+	digest  [sha256.Size]byte
+	// largest is the largest part that has come.
+	largest int
+}
+
+func newPacedBench(missed uint64, peers ...string) *pacedBench {
+	b := &pacedBench{bench: newBench(peers...), changes: bytes.Repeat([]byte{1}, 1<<20)}
+	b.digest = sha256.Sum256(b.changes)
+	mgr := b.manager
+	mgr.partBytes, mgr.distant, mgr.certified = usualRangeBytes/partsPerRange, peers, missed+freshCheckpoints
+	for number := range missed {
+		mgr.certificates[number+1] = &wire.Certificate{Number: number + 1, Digest: b.digest[:], Size: uint64(len(b.changes))}
+	}
+	return b
+}
+
+// run returns how long it takes to fetch all. Serve says how long a peer takes, and whether it heeds the limit.
+func (b *pacedBench) run(serve func(peer string) (node.Ticks, bool)) node.Ticks {
+	mgr, due := b.manager, map[node.Ticks][]letter{}
+	for ; mgr.certificates[mgr.logged+1] != nil && mgr.ticks < lateTicks; mgr.ticks++ {
+		mgr.budget.Tick(mgr.view.Crowded)
+		mgr.fetch()
+		for _, l := range b.sent {
+			took, _ := serve(l.to)
+			due[mgr.ticks+took] = append(due[mgr.ticks+took], l)
+		}
+		b.sent = nil
+		for _, l := range due[mgr.ticks] {
+			asked := l.GetCheckpointRequest()
+			data := b.changes[asked.Offset:]
+			if _, heeds := serve(l.to); heeds {
+				data = data[:min(len(data), mgr.sizeOf(partOrder{CheckpointRequest: asked}))]
+			}
+			b.largest = max(b.largest, len(data))
+			mgr.receivePart(l.to, &wire.CheckpointPart{
+				Number: asked.Number, Offset: asked.Offset, Size: uint64(len(b.changes)), Data: bytes.Clone(data), Statement: &wire.Statement{Digests: b.digest[:]},
+			})
+		}
+		for mgr.held[mgr.logged+1] != nil {
+			mgr.logged++
+		}
+	}
+	return mgr.ticks
+}
+
+func prompt(string) (node.Ticks, bool) { return 0, true }
+
+// Release 0.6.0 heeds no limit, so its parts are paid for afterwards.
+func TestOldCheckpointsKeepToTheBudgetWhileLinksAreCrowded(t *testing.T) {
+	const missed = 20
+	for _, heeds := range []bool{true, false} {
+		b := newPacedBench(missed, "a1", "b1")
+		b.manager.view.Crowded = true
+		took := b.run(func(string) (node.Ticks, bool) { return 0, heeds })
+		allowed := b.manager.budget.Over(took)
+		if allowed < (missed-2)<<20 || allowed > (missed+1)<<20 || heeds && b.largest > 8<<10 || b.manager.avoided("a1") > 0 {
+			t.Errorf("it took %v, with parts of up to %d bytes", took.Duration(), b.largest)
+		}
+	}
+}
+
+func TestOldCheckpointsComeFastOverLinksWithRoom(t *testing.T) {
+	if took := newPacedBench(200, "a1", "b1").run(prompt); took > 3*node.Second {
+		t.Errorf("it took %v", took.Duration())
+	}
+}
+
+func TestNothingThatAThirdVoteNeedsWaitsForTheBudget(t *testing.T) {
+	held := &wire.Seat{Executor: "a1"}
+	for name, seats := range map[string][]*wire.Seat{"a challenger": {held, held, held, {Executor: "d1"}}, "any, while a seat has nobody": {held, held, {}}} {
+		b := newPacedBench(20, "a1", "b1")
+		b.manager.self.ID, b.manager.view.Crowded, b.manager.view.Seats = "d1", true, seats
+		if took := b.run(prompt); took > node.Tenth {
+			t.Errorf("%s took %v", name, took.Duration())
+		}
+	}
+}
+
+func TestALiarCannotDrawOutACheckpointPieceByPiece(t *testing.T) {
+	usual := newPacedBench(1, "a1", "c1").run(prompt)
+	b := newPacedBench(1, "a1", "c1")
+	b.manager.avoid("a1", node.Tenth)
+	took := b.run(func(peer string) (node.Ticks, bool) {
+		return map[string]node.Ticks{"c1": fetchTicks - 2}[peer], true
+	})
+	if took > usual+3*fetchTicks {
+		t.Errorf("it took %v, against %v", took.Duration(), usual.Duration())
+	}
+}

@@ -41,6 +41,7 @@ func newBench(peers ...string) *bench {
 }
 
 func (b *bench) Random(p []byte)                 { _, _ = b.random.Read(p) }
+func (b *bench) Self() *node.Peer                { return &node.Peer{ID: b.manager.self.ID} }
 func (b *bench) Log() *slog.Logger               { return slog.New(slog.DiscardHandler) }
 func (b *bench) Send(to string, m *wire.Message) { b.sent = append(b.sent, letter{to, m}) }
 func (b *bench) Do(_ func() error, done func())  { done() }

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 
+	"ledgerline/internal/core/bulk"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/variant"
@@ -88,9 +89,12 @@ type Manager struct {
 	// machines counts those that have been started. The store takes only what the running one has
 	// itself made, since a variant may keep tables that its store and its machine share.
 	machines machineNumber
-	fetcher  fetcher
-	server   server
-	resync   *resync
+	// budget is for the checkpoints and ranges that come from the distant executors.
+	budget  bulk.Budget
+	distant []string
+	fetcher fetcher
+	server  server
+	resync  *resync
 	// stranded is set while the store waits for its warden to set it aside.
 	stranded bool
 	// offChain is set from the refusal of a certificate until a checkpoint is next applied. The folder keeps it in standingFile.
@@ -122,7 +126,7 @@ func New(env node.Env, cell *node.Cell, open func() (variant.Store, error)) *Man
 		self: node.Member{ID: env.Self().ID, Variant: env.Self().Variant},
 		env:  env, open: open, storing: env.NewWorker("store"), logging: env.NewWorker("log"),
 		certificates: map[uint64]*wire.Certificate{}, held: map[uint64]*held{},
-		fetcher: newFetcher(), server: newServer(), turn: turnOf(env.Self().ID, cell),
+		fetcher: newFetcher(), server: newServer(), turn: turnOf(env.Self().ID, cell), distant: distantIn(cell, env.Self().ID),
 	}
 	mgr.rangeBytes = cmp.Or(cell.RangeBytes, usualRangeBytes)
 	mgr.partBytes = mgr.rangeBytes / partsPerRange
@@ -242,6 +246,9 @@ func (mgr *Manager) certify(certificates []*wire.Certificate) {
 		}
 		if c.Number > mgr.certified {
 			mgr.certified, mgr.certifiedAt = c.Number, mgr.ticks
+			if len(certificates) <= freshCheckpoints {
+				mgr.budget.Earn(int(c.Size))
+			}
 		}
 		if c.Number >= mgr.logged && c.Number-mgr.logged < maxCertificates {
 			mgr.certificates[c.Number] = c
@@ -294,6 +301,7 @@ func (mgr *Manager) Link(peer *node.Peer, up bool) {
 // Tick times out requests, and forgets what nobody needs any more.
 func (mgr *Manager) Tick() {
 	mgr.ticks++
+	mgr.budget.Tick(mgr.view.GetCrowded())
 	mgr.server.tick()
 	mgr.tickParts()
 	mgr.refuseRangesIfHeld()

@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"slices"
 
@@ -50,6 +51,11 @@ func (s *server) mayRecall(variant string, h *held) bool {
 	return bytes == 0 || bytes+h.size <= recallBytes
 }
 
+// sizeOf is the most that a part for an order has.
+func (mgr *Manager) sizeOf(order partOrder) int {
+	return min(cmp.Or(int(order.LimitBytes), mgr.partBytes), mgr.partBytes)
+}
+
 func (mgr *Manager) serveCheckpoint(order partOrder) {
 	h, s := mgr.held[order.Number], &mgr.server
 	if h != nil && h.statement == nil && order.Number <= mgr.logged {
@@ -69,7 +75,7 @@ func (mgr *Manager) serveCheckpoint(order partOrder) {
 		changes = recalled.changes
 	}
 	switch {
-	case len(changes) == h.size && s.charge(order.peer.ID, min(h.size, mgr.partBytes)):
+	case len(changes) == h.size && s.charge(order.peer.ID, min(h.size, mgr.sizeOf(order))):
 		mgr.sendPart(order, changes, h.statement)
 	case len(changes) == h.size || recalled != nil:
 		s.postpone(order)
@@ -116,7 +122,7 @@ func (mgr *Manager) tickParts() {
 func (mgr *Manager) serveFromLog(order partOrder, h *held) {
 	s := &mgr.server
 	recalled := &recall{held: h, variant: order.peer.Variant}
-	if h.size > mgr.partBytes {
+	if h.size > mgr.sizeOf(order) && s.mayRecall(order.peer.Variant, h) {
 		s.recalls = append(s.recalls, recalled)
 	}
 	var changes record.Batch
@@ -144,7 +150,7 @@ func (mgr *Manager) sendPart(order partOrder, changes record.Batch, statement *w
 	part := &wire.CheckpointPart{Number: order.Number, Offset: order.Offset, Statement: statement}
 	if statement != nil {
 		part.Size = uint64(len(changes))
-		part.Data = changes[order.Offset:min(order.Offset+uint64(mgr.partBytes), part.Size)]
+		part.Data = changes[order.Offset:min(order.Offset+uint64(mgr.sizeOf(order)), part.Size)]
 	}
 	mgr.env.Send(order.peer.ID, &wire.Message{Body: &wire.Message_CheckpointPart{CheckpointPart: part}})
 }

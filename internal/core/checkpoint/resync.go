@@ -45,8 +45,6 @@ type resync struct {
 	// freed says that a range has since been loaded before the checkpoint after its own. Its lane may go on at once.
 	freed   bool
 	loading int
-	// pace is how many ranges it asks for at one checkpoint.
-	pace    int
 	windows map[string]*window
 	// copied is set once the store is whole. The resync ends when that is durable.
 	copied bool
@@ -98,7 +96,7 @@ type watermark struct {
 }
 
 func newResync(missing []span, now node.Ticks, resumed bool) *resync {
-	r := &resync{resumed: resumed, pace: mostRanges, windows: map[string]*window{}, meter: newMeter(tally{}, now)}
+	r := &resync{resumed: resumed, windows: map[string]*window{}, meter: newMeter(tally{}, now)}
 	for _, s := range missing {
 		r.lanes = append(r.lanes, &lane{span: s})
 	}
@@ -233,12 +231,9 @@ func (mgr *Manager) askForRanges() {
 	if mgr.applied < mgr.tornUntil || mgr.applied+rangeLag < mgr.certified || mgr.certified < mgr.logged || mgr.view.SuccessorFirst {
 		return
 	}
-	if checkpoint != r.askedFor {
-		r.followBacklog(mgr.view.Budget)
-	}
 	r.askedFor, r.askedAt, r.freed = max(r.askedFor, checkpoint), mgr.ticks, false
 	underWay, asked := r.underWay(checkpoint)
-	most := min(r.pace, asked+maxLanes-underWay)
+	most := min(mgr.rangesWanted(), asked+maxLanes-underWay)
 	// Lanes take turns, or the last tables would be found to need more lanes only once all others were done.
 	lanes := slices.SortedStableFunc(slices.Values(r.lanes), func(a, b *lane) int { return cmp.Compare(a.askedFor, b.askedFor) })
 	// A range in doubt has no choice of sender, so it goes before others fill that one's window.
@@ -297,6 +292,7 @@ func (mgr *Manager) askForRange(l *lane, checkpoint uint64) {
 		l.request = request
 	}
 	mgr.windowOf(l.sources[0].id).charge(l.request, mgr.ticks)
+	mgr.pay(l.sources[0].id, l.limitBytes)
 	mgr.addWitnesses(l)
 }
 

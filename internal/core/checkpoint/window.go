@@ -28,7 +28,7 @@ const (
 	// A source that has lost a request, as in a resync of its own, never answers it.
 	forgiveTicks = 2 * rangeTicks
 
-	// So many ranges are asked for at each checkpoint: the most, unless work waits for the seats.
+	// So many ranges are asked for at each checkpoint: the most, unless the seats are overloaded.
 	mostRanges  = 9
 	leastRanges = 2
 	// trailMs is by how much a seat's backlog may be older than the usual round, before it is spared.
@@ -130,7 +130,7 @@ func (mgr *Manager) tickWindows() {
 	}
 }
 
-// chooseSender puts first the one of a lane's sources that is to send the records, and sizes the range by its window.
+// chooseSender puts first the one of a lane's sources that is to send the records, and sizes the range by its window and the budget.
 // It reports whether any has room.
 func (mgr *Manager) chooseSender(l *lane, checkpoint uint64) bool {
 	for i, s := range l.sources {
@@ -140,7 +140,11 @@ func (mgr *Manager) chooseSender(l *lane, checkpoint uint64) bool {
 		}
 		w := mgr.windowOf(s.id)
 		limit := cmp.Or(l.limitBytes, min(max(w.bytes/spreadCheckpoints, 1), mgr.rangeBytes))
-		if w.hasRoom(checkpoint, limit) {
+		isPaced := mgr.isPaced(s.id)
+		if isPaced && l.limitBytes == 0 {
+			limit = min(limit, mgr.budget.Over(checkpointTicks/2))
+		}
+		if w.hasRoom(checkpoint, limit) && (!isPaced || mgr.budget.Allows(checkpointTicks/2)) {
 			l.sources[0], l.sources[i] = s, l.sources[0]
 			l.limitBytes = limit
 			return true
@@ -209,11 +213,11 @@ func (mgr *Manager) rangesServed(m *wire.Member) int {
 	return rangesOnStandby
 }
 
-// followBacklog sets the number of ranges for the next checkpoint. It goes by the second-fastest seat, so no liar can lower it.
-func (r *resync) followBacklog(budget *wire.Budget) {
-	if budget.GetFull() {
-		r.pace = max(r.pace/2, leastRanges)
-	} else {
-		r.pace = min(r.pace+leastRanges, mostRanges)
+// rangesWanted is how many ranges a resync asks for at the next checkpoint. Work waits at the leader now and then in any busy cell, so it gives way only
+// once rounds take longer than the distance explains. That goes by the second-fastest seat, so no liar can bring it about.
+func (mgr *Manager) rangesWanted() int {
+	if view := mgr.view; view.GetBudget().GetFull() && view.WaitMs > 2*view.DistanceMs+trailMs {
+		return leastRanges
 	}
+	return mostRanges
 }

@@ -48,6 +48,7 @@ func (b *wiredBench) run(seconds, bytesPerSecond int) int {
 			mgr.logged++
 			mgr.queued, mgr.applied = mgr.logged, mgr.logged
 		}
+		mgr.budget.Tick(mgr.view.Crowded)
 		mgr.tickWindows()
 		mgr.stepResync()
 		for _, l := range b.sent {
@@ -157,4 +158,21 @@ func TestAResyncOverASlowWireKeepsWhatArrives(t *testing.T) {
 
 func keyNumber(key []byte) uint64 {
 	return ruler{prefix: key[:1], digits: everyByte(), width: numberBytes}.number(key)
+}
+
+func TestAResyncFromOtherMachinesYieldsToDelayAndToNothingElse(t *testing.T) {
+	const fast = 2e9
+	peers := []string{"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"}
+	b := newWiredBench(peers...)
+	b.manager.distant = peers
+	view := b.manager.view
+	view.Budget, view.WaitMs = &wire.Budget{Full: true}, 30
+	b.run(5, fast)
+	busy := b.run(5, fast)
+	view.Crowded = true
+	b.run(10, fast)
+	crowded := b.run(10, fast)
+	if busy < 200e6 || crowded > 200e3 || crowded == 0 {
+		t.Errorf("it copies %d MB/s in a cell that is busy but prompt, and %d kB/s while links are crowded", busy/1e6, crowded/1e3)
+	}
 }

@@ -23,7 +23,7 @@ import (
 // would be judged a liar during an upgrade. docs/developing/VERSIONS.md says what to do instead.
 var fingerprints = map[meta.Rules]string{
 	7: "fbff14dcab0c96ee81260f53",
-	8: "00838aba5a29230b4315ac23",
+	8: "78581a09b014bbbe38b0864b",
 }
 
 func TestNoRuleChangesWithoutANewVersion(t *testing.T) {
@@ -60,6 +60,7 @@ func limitsOf(rules meta.Rules) []int64 {
 	}
 	if rules >= meta.Rules8 {
 		limits = append(limits, meta.KeptArrivals, meta.FreeRetries, meta.SpareRetries, meta.PurgeFollows, meta.EndSlackMillis)
+		limits = append(limits, meta.AuditPageBytes, meta.TrimPages, meta.MaxAuditLimit)
 	}
 	return limits
 }
@@ -82,7 +83,7 @@ func fingerprint(t *testing.T, rules meta.Rules) string {
 			changes = nil
 		}
 	}
-	for op := meta.OpStat; op <= meta.LastOp; op++ {
+	for op := meta.OpStat; op <= s.lastOp(); op++ {
 		fmt.Fprint(s.sum, op.IsBulky())
 		if !s.succeeded[op] {
 			t.Errorf("%v never succeeded under rules %d, so the fingerprint says little of it", op, rules)
@@ -104,11 +105,19 @@ type script struct {
 	// These are the latest that replies have named.
 	session uint64
 	cursor  uint64
+	page    uint64
 	inodes  []uint64
 	handles []uint64
 	leases  []meta.Lease
 	trash   []meta.TrashKey
 	caches  []uint64
+}
+
+func (s *script) lastOp() meta.Op {
+	if s.rules == meta.Rules7 {
+		return meta.OpReleaseCache
+	}
+	return meta.LastOp
 }
 
 // play returns the round's changes.
@@ -170,6 +179,9 @@ func (s *script) learn(ops []meta.Op, replies []byte) {
 		for _, trashed := range reply.Trash {
 			s.trash = keepLatest(s.trash, trashed.TrashKey)
 		}
+		if reply.Audit != nil {
+			s.page = (reply.Audit.First + reply.Audit.Next) / 2
+		}
 		if reply.Cache != nil {
 			s.caches = keepLatest(s.caches, reply.Cache.ID)
 		}
@@ -201,7 +213,7 @@ func rarely[T any](s *script, n int, value T) (none T) {
 
 func (s *script) bundle(reads bool) (calls []byte, ops []meta.Op) {
 	for len(ops) < 12 {
-		op := meta.OpStat + meta.Op(s.IntN(int(meta.LastOp)))
+		op := meta.OpStat + meta.Op(s.IntN(int(s.lastOp())))
 		if op.IsRead() != reads {
 			continue
 		}
@@ -256,6 +268,10 @@ func (s *script) request(op meta.Op) *meta.Request {
 		if s.rules >= meta.Rules6 {
 			r.Value += rarely(s, 2, strings.Repeat("v", meta.SmallXattrBytes))
 		}
+	case meta.OpSetAudit:
+		r.Mode, r.Size = s.Uint32N(3), oneOf[uint64](s, 20, meta.MaxAuditLimit, meta.MaxAuditLimit)
+	case meta.OpAudit, meta.OpTrimAudit:
+		r.Cursor, r.Size = s.page, 0
 	case meta.OpDropTrash:
 		r = oneOf(s, s.trash...).Request(op)
 	case meta.OpSetGauge:

@@ -26,7 +26,11 @@ const (
 // startPreparing gives a batch to every free lane, so that one slow fetch does
 // not hold up the fetching of the rounds behind it.
 func (s *seat) startPreparing() {
-	for lane := range s.laneBusy {
+	lanes := prepareLanes
+	if s.replay != nil {
+		lanes = 1 // several cold replays would fill the device's queue, before the logs' syncs and a successor's reads
+	}
+	for lane := range lanes {
 		if s.laneBusy[lane] {
 			continue
 		}

@@ -44,6 +44,9 @@ type cell struct {
 	successorTrails     bool
 	// users sends their calls in each tick. With it, no call stands for several.
 	users func()
+	// With retries, a call that is refused is offered once more, as a client does while it has credit.
+	retries bool
+	resting []call
 
 	// rounds[0] has the number pruned+1. The others count rounds too.
 	rounds                                                    []*round
@@ -77,6 +80,8 @@ type call struct {
 	name   string
 	from   *Name[call]
 	sentAt node.Ticks
+	// retryAt is 0 until it has been refused.
+	retryAt node.Ticks
 }
 
 // sent is a call in a bundle, perhaps for the second time.
@@ -121,7 +126,26 @@ func (g *testGateway) Pass(k call) {
 	g.unsent = append(g.unsent, sent{call: k})
 }
 
-func (g *testGateway) Refuse(k call, _ []byte) { g.cell.refused[k.name] += uint32(k.Weight) }
+func (g *testGateway) Refuse(k call, _ []byte) { g.cell.refuse(k) }
+
+func (c *cell) refuse(k call) {
+	c.refused[k.name] += uint32(k.Weight)
+	if c.retries && k.retryAt == 0 {
+		k.retryAt = c.now + shedTicks + 1
+		c.resting = append(c.resting, k)
+	}
+}
+
+func (c *cell) retry() {
+	for ; len(c.resting) > 0 && c.resting[0].retryAt <= c.now; c.resting = c.resting[1:] {
+		k := c.resting[0]
+		for _, g := range c.gateways {
+			if k.from.gateway == &g.flight {
+				submit(g.Queue, k.from, k.Cost, k)
+			}
+		}
+	}
+}
 
 func submit[Call any](q *Queue[Call], n *Name[Call], cost Cost, k Call) {
 	if q.Passes(n, cost) {
@@ -144,16 +168,20 @@ func (c *cell) submit(o offer) {
 	}
 	cost := Cost{Weight: weight, Price: weight, Urgent: o.name == "renewals"}
 	for c.owed[o.name] += o.weight; c.owed[o.name] >= uint32(weight); c.owed[o.name] -= uint32(weight) {
-		submit(g.Queue, g.names[o.name], cost, call{cost, o.name, g.names[o.name], c.now})
+		submit(g.Queue, g.names[o.name], cost, call{Cost: cost, name: o.name, from: g.names[o.name], sentAt: c.now})
 	}
 }
 
 func (c *cell) run(ticks node.Ticks, offers ...offer) outcome {
 	c.outcome = outcome{done: map[string]uint32{}, refused: map[string]uint32{}, waited: map[string]node.Ticks{}}
 	for range ticks {
+		if c.now%2 == 0 { // neither a first try nor a second has the better chance
+			c.retry()
+		}
 		for _, o := range offers {
 			c.submit(o)
 		}
+		c.retry()
 		if c.users != nil {
 			c.users()
 		}
@@ -195,7 +223,7 @@ func (c *cell) answer(bundle *wire.Bundle, voted bool) {
 			c.done[k.name] += uint32(k.Weight)
 			c.waited[k.name] = max(c.waited[k.name], c.now-k.sentAt)
 		} else {
-			c.refused[k.name] += uint32(k.Weight)
+			c.refuse(k.call)
 		}
 	}
 	delete(c.calls, bundle)

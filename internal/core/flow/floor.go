@@ -24,6 +24,11 @@ const (
 	// The cell is over its rating once the offers have run burstTicks ahead of that, and for lingerTicks afterwards.
 	burstTicks  = 7 * node.Tenth
 	lingerTicks = 2 * node.Second
+	// After outageTicks without a leader or a settled round, clients send what has gathered, some of it twice. That is no excess
+	// for as long as it may wait, and for retriesTicks more if some of it is then refused.
+	outageTicks    = 3 * node.Tenth
+	aftermathTicks = patienceTicks + retriesTicks
+	retriesTicks   = node.Second / 2
 
 	// share is the part of the rating that is left during a loan, and of the two fastest seats' pace during a shortfall.
 	share = 0.25
@@ -62,15 +67,20 @@ const (
 // throttle the cell, and nothing tells the two apart. So the cell waits for it only for reasons that no liar can give:
 //
 //   - It is offered more than its rating. The floor is then the rating, or less on a loan.
+//     What follows an outage does not count, and retries get no loan (journal/refusals-that-feed-themselves.md).
 //   - The two fastest seats fall short of the rating, two variants lag, or the leader is starved. The floor is then a share of their pace.
 //   - One variant has been ejected, and its successor of another trails. The floor is then as above the rating, on the same loan.
+//
+// For a store it goes below the rating only if the two fastest seats fall short, or the leader is starved.
 type floor struct {
 	// ratedCalls is the rated load in requests a tick.
 	ratedCalls float64
-	// These are about what was offered in the last offerTicks. excess is the weight by which that has run ahead of the rating.
-	offeredCalls, offeredWeight, excess float64
-	// over counts down the time for which the cell is taken to be over its rating.
-	over node.Ticks
+	// These are about what was offered, and ordered, in the last offerTicks. excess is the weight by which the offers have run ahead of the rating.
+	offeredCalls, offeredWeight, orderedWeight, excess float64
+	// over counts down the time for which the cell is taken to be over its rating, and aftermath from the end of an outage.
+	over, aftermath node.Ticks
+	// retried says that refusals were near, and that retries can have been the whole excess ever since.
+	retried bool
 	// These are excess and over for renewals and keepalives, which have a rating of their own and get no loan.
 	urgentExcess float64
 	urgentOver   node.Ticks
@@ -90,8 +100,8 @@ type floor struct {
 	shortfall, lasted, sinceShortfall node.Ticks
 	// postponed is how long its end has been put off for a seat that is still working off the start of an overload.
 	postponed node.Ticks
-	// twoLagged is the last tick's TwoLag.
-	twoLagged bool
+	// twoLagged is the last tick's TwoLag. lagAlone says that the shortfall has had no other sign.
+	twoLagged, lagAlone bool
 	// shortPace is that of the two fastest when they last fell short.
 	shortPace float64
 	// ahead is the weight by which the cell has lately done more than its share of that.
@@ -107,7 +117,7 @@ type floor struct {
 }
 
 func newFloor(ratedLoad int) floor {
-	return floor{ratedCalls: float64(ratedLoad) / float64(node.Second), tickLength: node.Tick, sinceShortfall: lingerTicks}
+	return floor{ratedCalls: float64(ratedLoad) / float64(node.Second), tickLength: node.Tick, sinceShortfall: lingerTicks, aftermath: aftermathTicks}
 }
 
 // applies leaves the seats alone while they may be about to show a shortfall.
@@ -134,6 +144,8 @@ func (f *floor) offer(calls, weight float64) {
 func (f *floor) spend(weight float64, urgent bool) {
 	if urgent {
 		f.urgentCredit -= weight
+	} else {
+		f.orderedWeight += weight
 	}
 	if !urgent || f.shortfall > 0 {
 		f.credit -= weight
@@ -142,9 +154,10 @@ func (f *floor) spend(weight float64, urgent bool) {
 	}
 }
 
-// tick is told the pace at which the slowest executor would catch up, whether it trails, whether the floor is holding work back for it, and whether waiting is about to cause refusals, or has.
-func (f *floor) tick(w *window, progress Progress, bearable float64, trails, braked, hurt bool) {
+// tick is told the pace at which the slowest executor would catch up, whether it trails, whether only a store does, whether the floor is holding work back for it, and whether waiting is about to cause refusals, or has.
+func (f *floor) tick(w *window, progress Progress, bearable float64, trails, storeAlone, braked, hurt bool) {
 	rated := f.rated()
+	f.followOutages(w, progress, hurt)
 	f.excess = max(f.excess-rated*f.elapsed(progress), 0)
 	f.followOffers(rated, braked, hurt)
 	f.followShortfall(rated, w, progress, braked, hurt)
@@ -170,6 +183,7 @@ func (f *floor) tick(w *window, progress Progress, bearable float64, trails, bra
 
 	pace, urgentPace := rated, f.ratedCalls
 	switch {
+	case storeAlone && (f.shortfall == 0 || f.lagAlone):
 	case f.shortfall > 0:
 		pace = min(max(share*f.shortPace, leastPace), rated)
 		urgentPace = pace
@@ -179,13 +193,33 @@ func (f *floor) tick(w *window, progress Progress, bearable float64, trails, bra
 	case f.borrowed >= loanTicks-float64(node.Tenth):
 	case f.succeeding > 0:
 		pace = min(max(share*rated, bearable), rated)
-	case f.sinceShortfall >= lingerTicks: // a loan would hide the next shortfall
+	case f.sinceShortfall >= lingerTicks && !f.retried: // a loan would hide the next shortfall
 		pace = share * rated
 	}
 	f.credit = refill(f.credit, pace, trails)
 	f.urgentCredit = refill(f.urgentCredit, urgentPace, trails || f.urgentOver > 0)
 	f.offeredCalls -= f.offeredCalls / float64(offerTicks)
 	f.offeredWeight -= f.offeredWeight / float64(offerTicks)
+	f.orderedWeight -= f.orderedWeight / float64(offerTicks)
+}
+
+// firstTries is what is left of offeredWeight if each request that was refused came once more, as a client's may.
+func (f *floor) firstTries() float64 {
+	refusedShare := max(1-f.orderedWeight/max(f.offeredWeight, 1), 0)
+	return f.offeredWeight / (1 + refusedShare)
+}
+
+func (f *floor) followOutages(w *window, progress Progress, hurt bool) {
+	f.aftermath = max(f.aftermath-1, 0)
+	if f.aftermath <= retriesTicks && !hurt {
+		f.aftermath = 0
+	}
+	if w.silence() >= outageTicks || f.elapsed(progress) >= float64(outageTicks) {
+		f.aftermath = aftermathTicks
+	}
+	if f.aftermath > 0 {
+		f.excess = 0
+	}
 }
 
 // leastPaceWhenShort keeps the cell at its share on average, and goes below that only as an overload begins.
@@ -233,6 +267,7 @@ func (f *floor) followOffers(rated float64, braked, hurt bool) {
 	if hurt && f.offeredWeight <= rated*float64(offerTicks) {
 		f.over = 0
 	}
+	f.retried = (hurt || f.retried) && f.firstTries() <= rated*float64(offerTicks)
 }
 
 func (f *floor) followShortfall(rated float64, w *window, progress Progress, braked, hurt bool) {
@@ -283,10 +318,10 @@ func (f *floor) followShortfall(rated float64, w *window, progress Progress, bra
 	switch {
 	case f.tickLength >= starvedTick: // the executors beside it may have next to nothing
 		f.shortfall = max(f.shortfall, node.Second)
-		f.shortPace = 0
+		f.shortPace, f.lagAlone = 0, false
 	case progress.TwoLag && !progress.Shorthanded:
 		if f.shortfall == 0 {
-			f.shortPace = w.lately
+			f.shortPace, f.lagAlone = w.lately, true
 		}
 		// This sign takes seconds to come by, and leaves a holder nearly late each time.
 		// But a liar can wait for another's hiccup, so believing it for longer than it lasts is a loan.
@@ -297,7 +332,7 @@ func (f *floor) followShortfall(rated float64, w *window, progress Progress, bra
 		}
 		f.shortfall = max(f.shortfall, provenTicks)
 	case f.short > max(patience, 3*w.delay) && w.full.gap == 0 && !w.probing() && !speedsUp:
-		f.shortPace = w.pace
+		f.shortPace, f.lagAlone = w.pace, false
 		f.shortfall = max(f.shortfall, min(node.Second+f.lasted, mostShortfall))
 	}
 	f.twoLagged = progress.TwoLag

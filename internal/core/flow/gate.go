@@ -27,7 +27,7 @@ const (
 type Backlogs struct {
 	// Second is that of the second-fastest holder, which one liar cannot make longer.
 	Second uint64
-	// Slowest is the longest of any holder or challenger.
+	// Slowest is the longest of any holder, or of a challenger that the cell may wait for.
 	Slowest uint64
 }
 
@@ -37,7 +37,7 @@ type Progress struct {
 	Proposed, Committed, Settled uint64
 	// These count the checkpoints that the second-fastest seat's store, and the slowest of all, have yet to apply.
 	SecondStore, SlowestStore uint64
-	// OldestOmission is the longest that a holder or challenger has been owing anything.
+	// OldestOmission is the longest that an executor which counts in Backlogs.Slowest has been owing anything.
 	OldestOmission node.Ticks
 	// Shorthanded is set while a seat is vacant or silent. The second-fastest may then be the liar.
 	Shorthanded bool
@@ -271,11 +271,18 @@ func (g *Gate) trailsUrgent(seats Backlogs) bool {
 }
 
 func (g *Gate) isAnyBehind(seats Backlogs) bool {
+	return g.isSeatBehind(seats) || g.isStoreBehind()
+}
+
+// To wait for a store brings no vote back, so a succession alone is no reason.
+func (g *Gate) isStoreBehind() bool { return g.progress.SlowestStore > trailStoreLag && g.Waits() }
+
+func (g *Gate) isSeatBehind(seats Backlogs) bool {
 	// The leeway is for hiccups. One that always lags has less, or it would owe for too long, which shows too late to steer by.
 	leeway := max(float64(trailTicks)-2*g.meanOmission, 0)
 	// This must not shrink as the two fastest run dry, or each wait would feed on itself, and end in a burst.
 	allowed := max(g.slowestPace*(float64(g.window.length())+leeway), g.inHand(seats), leastWindow)
-	return float64(seats.Slowest+g.unreleased) > allowed || g.progress.OldestOmission > trailOmission || g.progress.SlowestStore > trailStoreLag
+	return float64(seats.Slowest+g.unreleased) > allowed || g.progress.OldestOmission > trailOmission
 }
 
 // Hear takes a gateway's word on what waits there.
@@ -317,7 +324,7 @@ func (g *Gate) Tick(seats Backlogs, progress Progress) (refused []*wire.Bundle) 
 		}
 	}
 	g.floor.followUrgent(progress, g.urgentBraked)
-	g.floor.tick(&g.window, progress, g.bearable(seats), g.trails(seats), g.braked, hurt)
+	g.floor.tick(&g.window, progress, g.bearable(seats), g.trails(seats), g.isStoreBehind() && !g.isSeatBehind(seats), g.braked, hurt)
 	g.followUsage()
 	g.followRespite()
 	g.full, g.braked, g.urgentBraked = false, false, false

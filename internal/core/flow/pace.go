@@ -41,7 +41,7 @@ const (
 // CostOf prices a call at its weight, and more for what a weight leaves out: the records that a write changes in every store.
 func CostOf(op meta.Op, weight meta.Weight, bytes int) Cost {
 	// Urgent calls take turns one for one, so a renewal that is padded to weigh more must wait like any other call.
-	cost := Cost{Weight: weight, Price: max(weight, 1), Urgent: op.IsUrgent() && weight <= 1}
+	cost := Cost{Weight: weight, Price: max(weight, 1), Urgent: op.IsUrgent() && weight <= 1, Polls: op == meta.OpAudit}
 	switch {
 	case op == meta.OpRename:
 		cost.Price += renamePrice

@@ -34,6 +34,11 @@ const (
 	standstillTicks = 6 * node.Tenth
 	// tellTicks is the time between a gateway's words to the leader.
 	tellTicks = node.Tenth / 2
+
+	// Large replies may queue on the links for queueTime and two commits, or else up to queueBytes, at the pace of the last carriedTicks.
+	queueTime    = 100 * time.Millisecond
+	queueBytes   = 1 << 20
+	carriedTicks = node.Second / 2
 )
 
 // These are shared by all who are refused, so a refusal allocates nothing.
@@ -52,6 +57,8 @@ type Cost struct {
 	Urgent bool
 	// Continues says that it is a later step of a request, and takes turns with its name's new ones, however many those are.
 	Continues bool
+	// Polls says that it only asks how the audit log stands, as an idle archiver does for ever. That leaves a lone user alone.
+	Polls bool
 }
 
 // Outlet takes the calls that have waited. Each is given to exactly one of these, which must not call the Queue.
@@ -94,6 +101,8 @@ type flight struct {
 	weight, urgentWeight meta.Weight
 	// movedAt is when a call last had a voted answer, or none was in flight. stoodStillAt is the last tick long after that.
 	movedAt, stoodStillAt node.Ticks
+	// These are about the weight that has been answered in the last carriedTicks, and the bytes of its large replies.
+	answered, largeBytes float64
 }
 
 // Account counts one name's calls in flight. The voter keeps it up to date.
@@ -126,6 +135,14 @@ func (a *Account) Answered(weight meta.Weight, urgent, voted bool) {
 	}
 	if voted {
 		a.gateway.movedAt = a.gateway.now
+		a.gateway.answered += float64(weight)
+	}
+}
+
+// Carried counts the reply to a call that has been answered.
+func (a *Account) Carried(bytes int) {
+	if bytes >= wire.LargeReplyBytes {
+		a.gateway.largeBytes += float64(bytes)
 	}
 }
 
@@ -165,7 +182,8 @@ func NewQueue[Call any](outlet Outlet[Call], clock func() time.Duration) *Queue[
 // Passes reports whether a call may be sent at once. If not, it must be given to Sheds, and then perhaps to Hold.
 func (q *Queue[Call]) Passes(n *Name[Call], cost Cost) bool {
 	n.gateway = &q.flight
-	if !cost.Urgent || n.queued > 0 {
+	isWork := !cost.Urgent && !(cost.Polls && n.admin)
+	if isWork || n.queued > 0 {
 		q.noteWork(&n.Pace, cost.Weight, q.now)
 	}
 	hasRoom := n.queued == 0 && len(q.line) == 0 && float64(q.weight) < q.part
@@ -387,6 +405,8 @@ func (q *Queue[Call]) take(n *Name[Call], calls *fifo[waiting[Call]]) waiting[Ca
 // Tick refuses the calls that have waited too long. It returns what to tell the leader, or nil.
 func (q *Queue[Call]) Tick() *wire.Submission {
 	q.now++
+	q.answered -= q.answered / float64(carriedTicks)
+	q.largeBytes -= q.largeBytes / float64(carriedTicks)
 	if q.weight == 0 && len(q.line) == 0 {
 		q.movedAt = q.now
 	}
@@ -465,6 +485,11 @@ func (q *Queue[Call]) See(view *wire.View, self string) {
 			q.stretch = max(q.stretch/2, 1)
 		}
 		q.part = q.stretch * overbooking * float64(view.Budget.Window) / float64(max(view.Budget.Pressed, 1))
+		// The window goes by votes, which do not wait on the links to the gateways (journal/replies-that-fill-the-links.md).
+		if q.largeBytes >= wire.LargeReplyBytes && view.Budget.Window != math.MaxUint32 { // which would mean that writes are paused
+			span := queueTime + 2*time.Duration(view.Budget.CommitMs)*time.Millisecond
+			q.part = min(q.part, max(q.answered*float64(span)/float64(carriedTicks.Duration()), q.answered*queueBytes/q.largeBytes, firstWindow))
+		}
 	}
 	q.budget = view.Budget
 	q.pressed = false

@@ -30,7 +30,7 @@ func (c *cell) send(user, label string, cost Cost, perTenth int) {
 		g.names[user] = &Name[call]{Pace: NewPace(user, false)}
 	}
 	for range perTenth {
-		submit(g.Queue, g.names[user], cost, call{cost, label, g.names[user], c.now})
+		submit(g.Queue, g.names[user], cost, call{Cost: cost, name: label, from: g.names[user], sentAt: c.now})
 	}
 }
 

@@ -182,11 +182,18 @@ func (w *window) timeRounds(progress Progress) {
 		w.delay = min(w.delay, (w.delay+took)/2)
 		w.settledAt = w.now
 	}
-	if !w.unsettled.empty() && w.limited.length == 0 {
-		silence := w.now - max(w.settledAt, w.unsettled.first().at)
-		w.delay = min(max(w.delay, silence), maxDelay)
+	if w.limited.length == 0 {
+		w.delay = min(max(w.delay, w.silence()), maxDelay)
 	}
 	w.delay = max(w.delay, node.Ticks(w.commit))
+}
+
+// silence is how long rounds have waited without any being settled.
+func (w *window) silence() node.Ticks {
+	if w.unsettled.empty() {
+		return 0
+	}
+	return w.now - max(w.settledAt, w.unsettled.first().at)
 }
 
 func (w *window) measurePace(done float64, idle bool) {

@@ -81,7 +81,7 @@ func Check(call []byte, decoded *meta.Call) error {
 // amend sets the fields that a client does not get to choose.
 func (who *Conn) amend(r *meta.Request) (changed bool, err error) {
 	ifInode, prefix, unanswered := r.IfInode, r.Prefix, r.Unanswered
-	err = bindLocator(r, who.intake.cell, who.caller.Admin)
+	err = bindLocator(r, who.intake.cell, who.caller.Admin || who.caller.GivesRoots)
 	if !who.caller.Admin {
 		// A short backlink has whoever names the file by its number list all names with
 		// that prefix, and nothing bounds those. No reply shows whether a backlink is short.

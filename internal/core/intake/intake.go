@@ -108,9 +108,19 @@ func (in *Intake) vote(who *Conn, r voter.Request) {
 		r.To.Deliver(r.Tag, meta.NoMajority.Reply())
 		return
 	}
+	r.Proves = wantsProof(r)
 	r.Caller = who.client
 	r.Account = &who.account.turns.Account
 	in.Submit(r)
+}
+
+// wantsProof decodes only the calls that are heavy enough.
+func wantsProof(r voter.Request) bool {
+	if r.Weight <= meta.ProofWeight || r.Op != meta.OpStat && r.Op != meta.OpList {
+		return false
+	}
+	var call meta.Call
+	return Check(r.Call, &call) == nil && call.WantsProof()
 }
 
 // Receive implements node.Actor.

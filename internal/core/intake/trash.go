@@ -114,11 +114,11 @@ func (v *trashView) listFrom(from meta.TrashKey, limit uint32) {
 	v.demand(operator, *read, func(page *meta.Reply) {
 		shown := v.shownOf(page.Trash)
 		if most := int(v.request.Limit); most > 0 && len(shown) > most {
-			v.finish(meta.TrashReply(shown[:most], true, 0))
+			v.show(shown[:most], true, 0)
 			return
 		}
 		if len(shown) > 0 || len(page.Trash) == 0 || !page.More || page.Cursor != 0 {
-			v.finish(meta.TrashReply(shown, page.More, page.Cursor))
+			v.show(shown, page.More, page.Cursor)
 			return
 		}
 		next := page.Trash[len(page.Trash)-1].Next()
@@ -130,6 +130,23 @@ func (v *trashView) listFrom(from meta.TrashKey, limit uint32) {
 			return
 		}
 		v.listFrom(next, 0)
+	})
+}
+
+// show withholds the locators while opens are recorded, which the executors do not for an operator (spec/SPEC.md §22).
+// It asks after the page was read, so none that was made since the log's start gets through.
+func (v *trashView) show(records []meta.Trashed, more bool, cursor uint64) {
+	if !slices.ContainsFunc(records, func(t meta.Trashed) bool { return t.Attr.Locator != "" }) {
+		v.finish(meta.TrashReply(records, more, cursor))
+		return
+	}
+	v.ask(operator, meta.Request{Op: meta.OpAudit}, func(log *meta.Reply) { // rules 7 answer INVALID
+		for i := range records {
+			if a := &records[i].Attr; a.Locator != "" && log.Audit != nil && log.Audit.Mode == meta.AuditOpens {
+				a.Locator = meta.WithheldLocator
+			}
+		}
+		v.finish(meta.TrashReply(records, more, cursor))
 	})
 }
 

@@ -17,6 +17,7 @@ const ratedLoad = 10_000
 var (
 	gateway = nodetest.Peer("g1", node.Gateway)
 	warden  = nodetest.Peer("w1", node.Warden)
+	spare   = nodetest.Peer("w2", node.Warden)
 )
 
 // cell is three real monitors, among a gateway, a warden and six executors that
@@ -41,6 +42,8 @@ type cell struct {
 	refusals []*wire.Refusal
 	alarms   []string
 	outcomes []*wire.Outcome
+	// toSpare is all that a second warden has been sent.
+	toSpare []*wire.Message
 }
 
 type monitorNode struct {
@@ -152,6 +155,8 @@ func (c *cell) step() (busy bool) {
 func (c *cell) deliver(from *node.Peer, letter nodetest.Letter) {
 	switch {
 	case letter.To == warden.ID:
+	case letter.To == spare.ID:
+		c.toSpare = append(c.toSpare, letter.Message)
 	case letter.To == gateway.ID && letter.GetPing() != nil:
 		if !c.gatewayUnheard {
 			c.monitor(from.ID).Receive(gateway, letter.GetPing().Echo())
@@ -264,6 +269,17 @@ func (c *cell) seat(i int) *executor { return c.executor(c.view.Seats[i].Executo
 
 // roundsOf runs the cell for a time, and returns the rounds that it proposed.
 func (c *cell) roundsOf(ticks node.Ticks) (rounds []*wire.Round) {
+	stop := c.onRound(func(round *wire.Round) { rounds = append(rounds, round) })
+	c.run(ticks)
+	stop()
+	if len(rounds) == 0 {
+		c.t.Fatal("no round was proposed")
+	}
+	return rounds
+}
+
+// onRound has each round visited as the leader shows it to a seat.
+func (c *cell) onRound(visit func(*wire.Round)) (stop func()) {
 	reader := c.seat(0).env.Self().ID
 	leader := c.monitor(c.view.Leader).env
 	leader.OnSend = func(letter nodetest.Letter) {
@@ -276,12 +292,7 @@ func (c *cell) roundsOf(ticks node.Ticks) (rounds []*wire.Round) {
 		if err != nil {
 			c.t.Fatal(err)
 		}
-		rounds = append(rounds, round)
+		visit(round)
 	}
-	c.run(ticks)
-	leader.OnSend = nil
-	if len(rounds) == 0 {
-		c.t.Fatal("no round was proposed")
-	}
-	return rounds
+	return func() { leader.OnSend = nil }
 }

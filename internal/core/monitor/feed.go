@@ -17,6 +17,8 @@ const (
 	// It gets all once the others have settled nothing for needTicks, or it would take its lag twice to stand in.
 	// That is longer than busy seats usually pause, and with judge.BehindTicks it stays under deadlockTicks.
 	needTicks = 3 * node.Tenth / 2
+	// A seat whose replies are queueing has its reads held back for cloggedTicks: longer than the others' queue, and too short to be behind.
+	cloggedTicks = 3 * node.Tenth
 )
 
 // feed is the stream of rounds to one executor.
@@ -75,6 +77,9 @@ func (l *leader) deliver() {
 			if l.judge.Behind(i) > shedTicks && l.judge.Stalled() < needTicks {
 				last = l.judge.Settled()
 				patience = l.judge.Behind(i) / 2
+			}
+			if l.obligations.Clogged(seat) && l.judge.Stalled() < needTicks {
+				patience = max(patience, cloggedTicks)
 			}
 			for l.deliverSome(seat.Executor, f, max(l.judge.Voted(i)+1, f.from), last, patience) {
 			}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"ledgerline/internal/core/bulk"
 	"ledgerline/internal/core/flow"
 	"ledgerline/internal/core/monitor/clock"
 	"ledgerline/internal/core/monitor/control"
@@ -45,6 +46,7 @@ type leader struct {
 	orders  []unanswered
 	judge   *judge.Judge
 	gate    *flow.Gate
+	gauge   *bulk.Gauge
 	check   *logcheck.Check
 	dating  dating
 	drawing drawing
@@ -92,13 +94,19 @@ type leader struct {
 	holders    [wire.SeatCount]*wire.Seat
 	entropy    [wire.SeatCount][]byte
 	wantsPurge [wire.SeatCount]bool
-	purgedAt   node.Ticks
+	// purgedAt is when two seats last agreed on a purge, and purgePresses says that this was soon after the time before.
+	purgedAt     node.Ticks
+	purgePresses bool
+	// unpurged counts the writes since the last purge.
+	unpurged uint64
 	// decided has the decisions of the committed rounds that are not settled, oldest first.
 	decided []decisions
 	// voids sums the void decisions that every seat has listed.
 	voids uint64
 	// callers are what the gateways have told since the last view.
 	callers []*wire.Callers
+	// viewed is the last view.
+	viewed *wire.Message
 
 	feeds   map[string]*feed
 	repeats map[string]*repeats
@@ -155,6 +163,7 @@ func newLeader(m *Monitor) *leader {
 	}
 	l.askForHeads()
 	l.gate = flow.NewGate(m.cell.RatedLoad)
+	l.gauge = bulk.NewGauge(m.cell, m.env.Self().ID)
 	l.roundDue = true // no read can be placed before it
 	l.announce(true)
 	return l
@@ -188,6 +197,8 @@ func (l *leader) receive(from *node.Peer, message *wire.Message) {
 			l.check.HearProvenElector(from.ID)
 		}
 		l.takeReading(from.ID, body.Reading)
+	case *wire.Message_Echo:
+		l.gauge.Echoed(from.ID, body.Echo.GetSentAt())
 	case *wire.Message_Dispute:
 		l.judge.Dispute(from.ID, body.Dispute)
 	case *wire.Message_Complaint:
@@ -196,6 +207,9 @@ func (l *leader) receive(from *node.Peer, message *wire.Message) {
 		l.command(from.ID, body.Command)
 	case *wire.Message_Processes:
 		l.considerOffers(body.Processes.Offers)
+		if l.onlookers[from.ID] {
+			l.env.Send(from.ID, l.viewed)
+		}
 	}
 }
 
@@ -260,6 +274,7 @@ func (l *leader) tick() {
 	l.tickGate()
 	l.noteWait()
 	l.probeClocks()
+	l.probeLinks()
 	if l.ticks%idleTicks == 0 {
 		l.announce(false)
 	}

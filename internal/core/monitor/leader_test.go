@@ -14,6 +14,7 @@ import (
 	"ledgerline/internal/core/revocation"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/lab/nodetest"
+	"ledgerline/meta"
 )
 
 // Such a leader may have been replaced without knowing it.
@@ -105,6 +106,37 @@ func TestAPurgeTakesTheWishOfTwoSeats(t *testing.T) {
 		purged := slices.ContainsFunc(c.roundsOf(node.Second), (*wire.Round).GetPurge)
 		if purged != (bits.OnesCount(wishing) >= 2) {
 			t.Errorf("with the standbys and the seats %03b wishing, purged is %v", wishing, purged)
+		}
+	}
+}
+
+func TestPurgesKeepPaceWithTheWritesOnlyWhileTheSeatsPress(t *testing.T) {
+	const writesPerTick = 1500
+	for _, askEvery := range []node.Ticks{node.Tenth / 2, 2 * node.Tenth} {
+		c := newCell(t)
+		var rounds []*wire.Round
+		c.onRound(func(round *wire.Round) { rounds = append(rounds, round) })
+		for tick := range 2 * node.Second {
+			for i := range wire.SeatCount {
+				c.seat(i).reports = &wire.Reports{WantsPurge: tick%askEvery == 0}
+			}
+			bundle := &wire.Bundle{Gateway: gateway.ID, Id: uint64(tick), Count: writesPerTick, Cost: writesPerTick}
+			c.tellLeader(&wire.Message{Body: &wire.Message_Submission{Submission: &wire.Submission{Bundles: []*wire.Bundle{bundle}}}})
+			c.run(1)
+		}
+		purges, since, most := 0, 0, 0
+		for _, round := range rounds {
+			if round.Purge {
+				purges, since = purges+1, 0
+			}
+			since += writesPerTick * len(round.Writes)
+			if purges >= 2 {
+				most = max(most, since)
+			}
+		}
+		keptPace := most > 0 && most <= meta.PurgeWork+2*meta.PurgeFollows
+		if presses := askEvery < node.Tenth; presses && !keptPace || !presses && purges != int(2*node.Second/askEvery) {
+			t.Errorf("with wishes every %v there were %d purges, up to %d writes apart", askEvery.Duration(), purges, most)
 		}
 	}
 }

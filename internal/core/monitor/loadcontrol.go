@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"ledgerline/internal/core/flow"
+	"ledgerline/internal/core/monitor/timeout"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 )
@@ -10,6 +11,7 @@ const (
 	// maxLogBytes bounds the log when it cannot be trimmed.
 	maxLogBytes = 1 << 30
 	// deadlockTicks is how long two holders may agree on nothing before requests are refused. It rides out a pause.
+	// Two round trips are added, in which a seat that stands in gets its rounds and votes.
 	deadlockTicks = 7 * node.Tenth
 )
 
@@ -46,7 +48,7 @@ func (l *leader) lacksMajority() bool {
 	switch {
 	case l.refusing() || l.judge.DoubtsLeaseTime():
 		return true
-	case l.judge.Seated() < 2 || l.judge.Stalled() > deadlockTicks:
+	case l.judge.Seated() < 2 || l.judge.Stalled() > deadlockTicks+2*min(l.fitness.Distance().Furthest, timeout.Most):
 		return true
 	}
 	return l.logIsFull()

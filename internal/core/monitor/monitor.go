@@ -35,6 +35,8 @@ type Monitor struct {
 	census *census.Census
 	// wardens are those that have linked, in the order they did.
 	wardens []string
+	// onlookers are those that last told of no process. They get a view only in answer to a report.
+	onlookers map[string]bool
 	// layout is the one that cell was last brought up to, or nil.
 	layout *wire.CellLayout
 
@@ -68,7 +70,7 @@ func New(env node.Env, cell *node.Cell, note Note) (node.Actor, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Monitor{env: env, cell: cell, census: census.New()}
+	m := &Monitor{env: env, cell: cell, census: census.New(), onlookers: map[string]bool{}}
 	m.fitness = fitness.New(cell, env.Self().ID)
 	m.joiner = newJoiner(m, note)
 	m.replica, err = newReplica(m, log, storage)
@@ -237,6 +239,7 @@ func (m *Monitor) Receive(from *node.Peer, message *wire.Message) {
 		m.fitness.Echoed(from.ID, body.Echo)
 	case *wire.Message_Processes:
 		m.census.Watch(body.Processes)
+		m.onlookers[from.ID] = len(body.Processes.Processes) == 0
 		m.answerWarden(from.ID, body.Processes)
 	case *wire.Message_Status:
 		m.census.Hear(from, body.Status)

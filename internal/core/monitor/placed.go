@@ -137,12 +137,12 @@ func (p *placements) costFrom(number uint64) uint64 {
 	return p.cost - rest[0].costBefore
 }
 
-// readsOwed returns the cost of the reads that the second-fastest holder has yet to do, and the slowest holder or challenger.
+// readsOwed returns the cost of the reads that the second-fastest holder has yet to do, and the slowest that is awaited.
 func (l *leader) readsOwed() (second, slowest uint64) {
 	p := &l.placed
 	trailing := l.judge.Settled()
-	for place, seat := range l.state.Seats {
-		if !seat.Empty() {
+	for place := range l.state.Seats {
+		if l.judge.Awaits(place) {
 			trailing = min(trailing, l.judge.Voted(place))
 		}
 	}

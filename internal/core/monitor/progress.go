@@ -121,8 +121,9 @@ func (r *replica) patience() node.Ticks {
 	case !r.progress.owed:
 		wait = timeout.Most // an idle leader's rounds are idleTicks apart, and further if it misses ticks
 	}
-	commit := r.diskWait() + r.m.fitness.Distance().Furthest
-	return max(wait, timeout.Least+2*commit) + hiccupTicks
+	commit := r.diskWait() + min(r.m.fitness.Distance().Furthest, timeout.Most)
+	// One of the two writes may begin a new file, and then syncs twice.
+	return max(wait, timeout.Least+2*commit+r.diskWait()) + hiccupTicks
 }
 
 // headway returns nil unless Raft says that this monitor leads.

@@ -74,8 +74,7 @@ type replica struct {
 	// Slow disks put that off by so many of their syncs. It is 0 until an election has begun.
 	campaignSyncs float64
 	campaigns     int
-	// preceded says that a peer has stood since the leader was last heard, while this monitor still waited for that.
-	preceded bool
+	rivalry       rivalry
 	// electedIn is the last term in which each peer gave this instance its vote.
 	electedIn [rejoin.MaxMonitors + 1]uint64
 	// nudged has the followers that have been sent an append without entries since the last heartbeat.
@@ -106,7 +105,7 @@ func (r *replica) start(term rejoin.Term, vote rejoin.ID) {
 		r.raft, err = raft.NewRawNode(&raft.Config{
 			ID: id, Storage: r.storage, Applied: r.m.applied.Index,
 			HeartbeatTick: int(heartbeatTicks), ElectionTick: int(quorumTicks),
-			MaxSizePerMsg: catchUpBytes, MaxCommittedSizePerReady: 4 << 20, MaxInflightMsgs: 1024, MaxInflightBytes: 24 << 20,
+			MaxSizePerMsg: appendBytes, MaxCommittedSizePerReady: 4 << 20, MaxInflightMsgs: 1024, MaxInflightBytes: 24 << 20,
 			CheckQuorum: true, PreVote: true, AsyncStorageWrites: true, DisableProposalForwarding: true,
 			Logger: &raft.DefaultLogger{Logger: slog.NewLogLogger(r.m.env.Log().Handler(), slog.LevelDebug)},
 		})
@@ -197,7 +196,14 @@ func (r *replica) receive(from rejoin.ID, data []byte) {
 		if !gate.Fit(last) {
 			return
 		}
-		r.hearCandidate(message, last)
+		isHeeded := r.hearCandidate(message, last)
+		if !isHeeded {
+			return
+		}
+	case raftpb.MsgPreVoteResp:
+		if r.rivalry.isWithdrawn && !message.GetReject() {
+			return
+		}
 	case raftpb.MsgTimeoutNow:
 		if !gate.Fit(r.folder.Last) || !gate.Listed(r.roster()) {
 			return
@@ -239,25 +245,7 @@ func (r *replica) resetTimers() {
 	r.campaignAt = 0
 	r.campaignSyncs = 0
 	r.campaigns = 0
-	r.preceded = false
-}
-
-// hearCandidate leaves a peer the time for its election, unless this monitor cannot vote for it.
-func (r *replica) hearCandidate(message *raftpb.Message, last rejoin.Position) {
-	preVote := message.GetType() == raftpb.MsgPreVote
-	outdone := last.Before(r.tail.last) && message.GetTerm() > r.term()
-	switch {
-	case !preVote:
-		// Others may vote for it. If they do not, the old leader is gone all the same, and need not be waited for.
-		if outdone {
-			r.silence = max(r.silence, silenceTicks)
-		}
-		r.backOff()
-	case r.lead() != rejoin.Nobody:
-		r.preceded = true
-	case outdone && r.campaigns <= 1: // later ones keep their spacing, since they may be failing for want of time
-		r.campaignAt = min(r.campaignAt, r.silence+1)
-	}
+	r.rivalry = rivalry{}
 }
 
 // step ignores Raft's errors, which only say that a message came too late.
@@ -328,12 +316,12 @@ func (r *replica) tick() {
 	}
 	r.suspectLeader()
 	if r.silence++; r.silence == silenceTicks {
-		r.campaignAt = max(r.campaignAt, r.silence+r.precedence())
-		_ = r.raft.ForgetLeader() // now its peer's pre-vote may be granted
+		r.giveUpLeader()
 	}
 	if r.campaignIsDue() && r.m.joiner.gate.MayStand(r.folder.Last) && r.m.joiner.gate.Listed(r.roster()) {
 		_ = r.raft.Campaign()
 		r.campaigns++
+		r.rivalry.isWithdrawn = false
 		r.backOff()
 	}
 }
@@ -344,25 +332,11 @@ func (r *replica) campaignIsDue() bool {
 	return r.silence > silenceTicks && r.silence >= r.campaignAt+r.syncAllowance()+r.deference()
 }
 
-// precedence orders the two followers of a lost leader, so that the first need not
-// wait out a random time. It leaves the second a tick to notice the loss too,
-// and the second leaves it the time to ask for votes.
-func (r *replica) precedence() node.Ticks {
-	lost, self := r.raft.BasicStatus().Lead, uint64(r.m.self())
-	if r.preceded {
-		return 1
-	}
-	if lost != raft.None && self == lost%uint64(len(r.m.cell.Monitors))+1 {
-		return 2
-	}
-	return 4 + r.jitter()/2 + 2*r.m.fitness.Distance().Majority
-}
-
 func (r *replica) jitter() node.Ticks { return 1 + node.Ticks(node.Draw(r.m.env)%uint64(node.Tenth/2)) }
 
 // backOff leaves an election the time for its two round trips and its syncs. That grows, since a disk may be slower than is known.
 func (r *replica) backOff() {
-	wait := 2*r.m.fitness.Distance().Majority + (node.Tenth/2+r.jitter())*node.Ticks(min(max(r.campaigns-1, 1), 8))
+	wait := 2*r.ballotTrip() + (node.Tenth/2+r.jitter())*node.Ticks(min(max(r.campaigns-1, 1), 8))
 	r.campaignAt = max(r.campaignAt, r.silence+wait)
 	r.campaignSyncs = electionSyncs + jitterSyncs*float64(node.Draw(r.m.env))/math.MaxUint64
 }

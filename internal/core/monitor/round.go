@@ -20,8 +20,12 @@ const (
 	maxRoundBytes     = 2 << 20
 	maxRoundDecisions = 512
 
-	// purgeTicks is the least time between purges.
+	// purgeTicks is the least time between two agreements on a purge.
 	purgeTicks = 4
+	// Seats ask again within pressingTicks only if work is waiting (spec/SPEC.md §13).
+	pressingTicks = node.Tenth
+	// One purge can drop the trash records of writesPerPurge writes, and some more.
+	writesPerPurge = 2 * meta.PurgeFollows
 )
 
 // proposal is a round that awaits its commit.
@@ -80,8 +84,23 @@ func (l *leader) purgeAgreed() bool {
 	if asking < 2 || l.ticks-l.purgedAt < purgeTicks || l.judge.Stalled() > node.Tenth {
 		return false
 	}
+	l.purgePresses = l.ticks-l.purgedAt < pressingTicks
 	l.wantsPurge, l.purgedAt = [wire.SeatCount]bool{}, l.ticks
 	return true
+}
+
+// pacePurge lets an agreement stand for further purges while the seats press for them, since
+// writes can come faster than the seats can ask. A round's purge runs before its writes.
+func (l *leader) pacePurge(round *wire.Round) {
+	var writes uint64
+	for _, bundle := range round.Writes {
+		writes += uint64(bundle.Count)
+	}
+	l.unpurged += writes
+	stands := l.purgePresses && l.ticks-l.purgedAt < pressingTicks && !l.gate.Paused()
+	if round.Purge || stands && l.unpurged > writesPerPurge {
+		round.Purge, l.unpurged = true, writes
+	}
 }
 
 func (l *leader) nextRound() uint64 { return l.state.Round + uint64(len(l.inFlight)) + 1 }
@@ -104,6 +123,7 @@ func (l *leader) propose(round *wire.Round) error {
 	round.Layout = l.takeOffer()
 	round.PlacedReads = l.placed.countCalls()
 	l.fill(round)
+	l.pacePurge(round)
 	return l.submit(round)
 }
 

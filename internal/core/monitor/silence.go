@@ -79,7 +79,7 @@ func (r *replica) suspectLeader() {
 		return
 	}
 	// Half will do once a peer has given up too, since the rest may be for delays that were this monitor's own.
-	if !r.timedOut(quiet) && !(r.preceded && r.timedOut(2*quiet)) {
+	if !r.timedOut(quiet) && !(r.rivalry.isPreceded() && r.timedOut(2*quiet)) {
 		return
 	}
 	r.m.env.Log().Info("taking the leader for lost", "monitor", r.m.nameOf(lead), "silence", quiet.Duration())

@@ -56,8 +56,11 @@ func (l *leader) announce(withHistory bool) {
 	}
 	// The followers' links need it, to refuse the keys that are decommissioned.
 	for _, other := range slices.Concat(l.wardens, l.peers()) {
-		l.env.Send(other, viewed)
+		if !l.onlookers[other] {
+			l.env.Send(other, viewed)
+		}
 	}
+	l.viewed = viewed
 }
 
 // absenceAlarms is for a cell of three, where a monitor that has lost its warden needs both of its peers.
@@ -111,6 +114,7 @@ func (l *leader) describePace(view *wire.View) {
 	view.RatedLoad = uint32(l.cell.RatedLoad)
 	view.DistanceMs = uint32(l.fitness.Distance().Majority.Duration().Milliseconds())
 	view.Budget = l.gate.Budget()
+	view.Crowded = l.gauge.Crowded()
 	view.Callers = l.callers
 	l.callers = nil
 }

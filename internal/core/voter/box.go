@@ -95,6 +95,7 @@ type waiter struct {
 	account  *flow.Account
 	weight   meta.Weight
 	op       meta.Op
+	proves   bool
 	// start and end are where its call lies in the box's.
 	start, end int32
 }
@@ -118,7 +119,7 @@ func (b *box) add(r Request) {
 	b.calls = wire.AppendItem(b.calls, r.Call)
 	b.callBytes += len(r.Call)
 	b.waiting = append(b.waiting, waiter{
-		to: r.To, tag: r.Tag, resender: r.Resender, caller: r.Caller, account: r.Account, weight: r.Weight, op: r.Op,
+		to: r.To, tag: r.Tag, resender: r.Resender, caller: r.Caller, account: r.Account, weight: r.Weight, op: r.Op, proves: r.Proves,
 		start: int32(len(b.calls) - len(r.Call)), end: int32(len(b.calls)),
 	})
 	b.replyBytes += mostReplyBytes(r.Op)
@@ -130,7 +131,7 @@ func (b *box) add(r Request) {
 func (b *box) adopt(w waiter, calls []byte) {
 	b.add(Request{
 		Op: w.op, Weight: w.weight, Call: calls[w.start:w.end],
-		To: w.to, Tag: w.tag, Resender: w.resender, Account: w.account, Caller: w.caller,
+		To: w.to, Tag: w.tag, Resender: w.resender, Account: w.account, Caller: w.caller, Proves: w.proves,
 	})
 }
 

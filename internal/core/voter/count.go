@@ -133,7 +133,7 @@ func (v *Voter) countHolders(b *box) {
 			if !b.class.reads() {
 				v.highWater.raise(Confirmed{Term: v.view.Term, Round: first.Round})
 			}
-			v.release(b, first.Replies)
+			v.release(b, b.repliesOf(first, second))
 		}
 		return
 	}

@@ -55,6 +55,8 @@ func (v *Voter) receipt() *wire.Receipt {
 
 // omissionOf returns nil if a seat owes none of these boxes anything.
 func (v *Voter) omissionOf(seat *wire.Seat, boxes []*box) (omission *wire.Omission) {
+	l := v.linkTo(seat.Executor)
+	large, unbroken := v.ticks < l.largeUntil, l.up
 	for _, b := range boxes {
 		if !v.owes(seat, b) {
 			continue
@@ -65,6 +67,9 @@ func (v *Voter) omissionOf(seat *wire.Seat, boxes []*box) (omission *wire.Omissi
 		}
 		omission.Delivered = min(omission.Delivered, round-1)
 		omission.Due = max(omission.Due, round)
+		large = large || b.agreed.IsLarge()
+		unbroken = unbroken && l.changedAt < b.openedAt
+		omission.Queued = large && unbroken
 	}
 	return omission
 }

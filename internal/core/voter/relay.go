@@ -19,7 +19,10 @@ const (
 
 // link is what the voter knows of its link to a peer. It outlasts each connection.
 type link struct {
-	up bool
+	up        bool
+	changedAt node.Ticks
+	// largeUntil is a second after it last brought a large reply.
+	largeUntil node.Ticks
 	// doubted says that it has brought no reply since the gateway was last cut off.
 	doubted bool
 	// nextSampleAt is when the signature on its replies is next checked.
@@ -38,7 +41,10 @@ func (v *Voter) linkTo(peer string) *link {
 	return v.links[peer]
 }
 
-func (l *link) hear() {
+func (l *link) hear(replies []*wire.Reply, now node.Ticks) {
+	if slices.ContainsFunc(replies, (*wire.Reply).IsLarge) {
+		l.largeUntil = now + node.Second
+	}
 	l.doubted = false
 	l.bypassed = false
 	l.mendingUntil = 0
@@ -52,8 +58,9 @@ func (v *Voter) doubtLinks() {
 	}
 }
 
-func (l *link) change(up bool) {
+func (l *link) change(up bool, now node.Ticks) {
 	l.up = up
+	l.changedAt = now
 	l.doubted = false
 }
 

@@ -47,6 +47,8 @@ type Request struct {
 	Account *flow.Account
 	// Caller, unless nil, is asked each time before the request is sent.
 	Caller Caller
+	// Proves has a read that succeeds answered with its proof (proof.go).
+	Proves bool
 }
 
 // Resender takes back a request that had no effect, and must be sent in another form. So nobody
@@ -125,7 +127,7 @@ func (v *Voter) Submit(r Request) {
 	}
 	class := classOf(r.Op)
 	b := v.filling[class]
-	if b == nil || !b.fits(r) {
+	if b == nil || !b.fits(r) || r.Proves {
 		v.nextID++
 		b = newBox(v.env.Self().ID, v.nextID, class, v.ticks)
 		b.arrivedAt = v.env.Now()
@@ -136,6 +138,9 @@ func (v *Voter) Submit(r Request) {
 		v.queue(b)
 	}
 	b.add(r)
+	if r.Proves {
+		v.filling[class] = nil // a proof shows all of a bundle's calls and replies
+	}
 	v.pace.arrived = true
 	if r.Account != nil {
 		r.Account.Sent(r.Weight, class == urgent)
@@ -227,7 +232,7 @@ func (v *Voter) unsentCalls() (n int) {
 func (v *Voter) Receive(from *node.Peer, m *wire.Message) {
 	switch body := m.Body.(type) {
 	case *wire.Message_Replies:
-		v.linkTo(from.ID).hear()
+		v.linkTo(from.ID).hear(body.Replies.Replies, v.ticks)
 		v.cast(from, body.Replies.Statement, body.Replies.Replies, false)
 	case *wire.Message_Relay:
 		v.cast(&node.Peer{ID: body.Relay.Executor, Incarnation: body.Relay.Incarnation}, body.Relay.Statement, body.Relay.Replies, true)
@@ -294,7 +299,7 @@ func (v *Voter) Link(peer *node.Peer, up bool) {
 	if up {
 		v.relayOverNewLink(peer.ID)
 	}
-	v.linkTo(peer.ID).change(up)
+	v.linkTo(peer.ID).change(up, v.ticks)
 	if !up && peer.ID == v.view.GetLeader() {
 		v.loseLeader()
 		v.excuseOmissions()
@@ -351,6 +356,7 @@ func (v *Voter) answer(b *box, replies [][]byte) {
 	for i, w := range b.waiting {
 		if w.account != nil {
 			w.account.Answered(w.weight, b.class == urgent, b.agreed != nil)
+			w.account.Carried(len(replies[i]))
 		}
 		if w.resender != nil && asksForResend(replies[i]) {
 			r := Request{Op: w.op, Weight: w.weight, Call: b.calls[w.start:w.end], To: w.to, Tag: w.tag}

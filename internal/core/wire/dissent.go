@@ -33,6 +33,11 @@ func (d *Dissent) Lapsed() bool {
 	return !slices.ContainsFunc(d.Checks, func(c *Dissent_Check) bool { return c.Pending() || c.Contradicts() })
 }
 
+// Reopened reports whether a copy that was recalled is making its replay.
+func (d *Dissent) Reopened() bool {
+	return slices.ContainsFunc(d.Checks, func(c *Dissent_Check) bool { return c.Pending() && c.Recalls > 0 })
+}
+
 // Pending reports whether a check, which may be nil, awaits its replay.
 func (c *Dissent_Check) Pending() bool { return c != nil && c.Outcome == Dissent_Check_PENDING }
 

@@ -24,6 +24,8 @@ const (
 	// Once a bundle's replies fill MaxReadReplyBytes, its further bulky reads are
 	// refused, alike in every seat. A voter packs bundles so that none ever is.
 	MaxReadReplyBytes = 1 << 20
+	// A call's reply of LargeReplyBytes is a long page. A flood of those fills the links long before it fills the seats.
+	LargeReplyBytes = 16 << 10
 	// MaxReplies bounds the replies in one message, and so the work that it can cause
 	// and the size of its statement, which may be kept as evidence.
 	MaxReplies = 128
@@ -100,6 +102,16 @@ func (r *Range) Digest() []byte {
 // Fits reports whether r is small enough to be the reply to so many calls.
 func (r *Reply) Fits(calls int) bool {
 	return max(len(r.RoundHash), len(r.CallsDigest)) <= sha256.Size && len(r.Replies) <= calls*(meta.MaxReplyBytes+4)
+}
+
+// IsLarge reports whether any call's reply holds LargeReplyBytes.
+func (r *Reply) IsLarge() bool {
+	for reply := range Items(r.Replies) {
+		if len(reply) >= LargeReplyBytes {
+			return true
+		}
+	}
+	return false
 }
 
 // Size is about what the message takes on a link, and in memory.

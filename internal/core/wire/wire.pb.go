@@ -1772,8 +1772,10 @@ type Omission struct {
 	Executor string                 `protobuf:"bytes,1,opt,name=executor,proto3" json:"executor,omitempty"`
 	Epoch    uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// It has answered every round through delivered, and due is the last in which a reply is missing.
-	Delivered     uint64 `protobuf:"varint,3,opt,name=delivered,proto3" json:"delivered,omitempty"`
-	Due           uint64 `protobuf:"varint,4,opt,name=due,proto3" json:"due,omitempty"`
+	Delivered uint64 `protobuf:"varint,3,opt,name=delivered,proto3" json:"delivered,omitempty"`
+	Due       uint64 `protobuf:"varint,4,opt,name=due,proto3" json:"due,omitempty"`
+	// queued says that its link carries large replies and has lost nothing. That excuses no omission, but copies would only lengthen the queue.
+	Queued        bool `protobuf:"varint,5,opt,name=queued,proto3" json:"queued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1834,6 +1836,13 @@ func (x *Omission) GetDue() uint64 {
 		return x.Due
 	}
 	return 0
+}
+
+func (x *Omission) GetQueued() bool {
+	if x != nil {
+		return x.Queued
+	}
+	return false
 }
 
 // Resend asks an executor to send a gateway's replies again, both through the leader and directly.
@@ -6000,9 +6009,11 @@ func (x *Opening) GetToReplay() uint32 {
 }
 
 type CheckpointRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Offset        uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Offset uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	// Unless 0, it asks for a smaller part than the usual one. Release 0.6.0 sends the usual one all the same.
+	LimitBytes    uint32 `protobuf:"varint,3,opt,name=limit_bytes,json=limitBytes,proto3" json:"limit_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6047,6 +6058,13 @@ func (x *CheckpointRequest) GetNumber() uint64 {
 func (x *CheckpointRequest) GetOffset() uint64 {
 	if x != nil {
 		return x.Offset
+	}
+	return 0
+}
+
+func (x *CheckpointRequest) GetLimitBytes() uint32 {
+	if x != nil {
+		return x.LimitBytes
 	}
 	return 0
 }
@@ -6710,7 +6728,7 @@ func (x *Reading) GetGained() int64 {
 // Ping asks for an Echo, which shows a monitor that it reaches the peer.
 type Ping struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In the sender's ticks.
+	// In the sender's ticks; or negative, and the number of a probe of the leader's bulk.Gauge.
 	SentAt int64 `protobuf:"varint,1,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
 	// Only other monitors are told.
 	Fitness       *Fitness `protobuf:"bytes,2,opt,name=fitness,proto3" json:"fitness,omitempty"`
@@ -7821,8 +7839,10 @@ type View struct {
 	BindsTerms bool `protobuf:"varint,820,opt,name=binds_terms,json=bindsTerms,proto3" json:"binds_terms,omitempty"`
 	// Set for a second after a busy cell has lost a holder. Work that can wait leaves the machines to its successor.
 	SuccessorFirst bool `protobuf:"varint,862,opt,name=successor_first,json=successorFirst,proto3" json:"successor_first,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Messages queue between the leader and some machine, so bulk transfers give way.
+	Crowded       bool `protobuf:"varint,1620,opt,name=crowded,proto3" json:"crowded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *View) Reset() {
@@ -8068,6 +8088,13 @@ func (x *View) GetBindsTerms() bool {
 func (x *View) GetSuccessorFirst() bool {
 	if x != nil {
 		return x.SuccessorFirst
+	}
+	return false
+}
+
+func (x *View) GetCrowded() bool {
+	if x != nil {
+		return x.Crowded
 	}
 	return false
 }
@@ -9007,12 +9034,13 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\x06R\x05names\"B\n" +
 	"\aReceipt\x127\n" +
-	"\tomissions\x18\x01 \x03(\v2\x19.ledgerline.wire.OmissionR\tomissions\"l\n" +
+	"\tomissions\x18\x01 \x03(\v2\x19.ledgerline.wire.OmissionR\tomissions\"\x84\x01\n" +
 	"\bOmission\x12\x1a\n" +
 	"\bexecutor\x18\x01 \x01(\tR\bexecutor\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tdelivered\x18\x03 \x01(\x04R\tdelivered\x12\x10\n" +
-	"\x03due\x18\x04 \x01(\x04R\x03due\"b\n" +
+	"\x03due\x18\x04 \x01(\x04R\x03due\x12\x16\n" +
+	"\x06queued\x18\x05 \x01(\bR\x06queued\"b\n" +
 	"\x06Resend\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1f\n" +
 	"\vfirst_round\x18\x02 \x01(\x04R\n" +
@@ -9470,10 +9498,12 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\aOpening\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\rR\aseconds\x12\x1a\n" +
 	"\breplayed\x18\x02 \x01(\rR\breplayed\x12\x1b\n" +
-	"\tto_replay\x18\x03 \x01(\rR\btoReplay\"C\n" +
+	"\tto_replay\x18\x03 \x01(\rR\btoReplay\"d\n" +
 	"\x11CheckpointRequest\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xa2\x01\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1f\n" +
+	"\vlimit_bytes\x18\x03 \x01(\rR\n" +
+	"limitBytes\"\xa2\x01\n" +
 	"\x0eCheckpointPart\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +
@@ -9625,7 +9655,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"keep_bytes\x18\xa2\a \x01(\x04H\x01R\tkeepBytes\x88\x01\x01\x12*\n" +
 	"\x10founding_unnoted\x18\xdd\v \x01(\bR\x0ffoundingUnnotedB\r\n" +
 	"\v_room_bytesB\r\n" +
-	"\v_keep_bytes\"\x9d\b\n" +
+	"\v_keep_bytes\"\xb8\b\n" +
 	"\x04View\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -9663,7 +9693,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x03era\x18\x9c\x04 \x01(\x06R\x03era\x12 \n" +
 	"\vbinds_terms\x18\xb4\x06 \x01(\bR\n" +
 	"bindsTerms\x12(\n" +
-	"\x0fsuccessor_first\x18\xde\x06 \x01(\bR\x0esuccessorFirstJ\x04\bR\x10SJ\x06\b\xa5\x02\x10\xa6\x02\"\x9d\x04\n" +
+	"\x0fsuccessor_first\x18\xde\x06 \x01(\bR\x0esuccessorFirst\x12\x19\n" +
+	"\acrowded\x18\xd4\f \x01(\bR\acrowdedJ\x04\bR\x10SJ\x06\b\xa5\x02\x10\xa6\x02\"\x9d\x04\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x1c.ledgerline.wire.Member.RoleR\x04role\x122\n" +

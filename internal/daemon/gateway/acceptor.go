@@ -46,6 +46,7 @@ func (d *acceptor) hear(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	}
 	h.answer()
 	h.receipt = receiptIn(hello.SupportedProtos)
+	h.opensFiles = slices.Contains(hello.SupportedProtos, api.OpensMark)
 	err = d.addressThrottle.await(address)
 	if len(hello.SupportedProtos) == 1 && slices.Contains(d.sisters.NextProtos, hello.SupportedProtos[0]) {
 		return d.sisters, err
@@ -66,7 +67,7 @@ func (d *acceptor) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo
 	under.handshake = d.handshakes.begin(raw)
 	conn, info, err := d.TransportCredentials.ServerHandshake(under)
 	under.handshake.end()
-	receipt := under.handshake.receipt
+	receipt, opensFiles := under.handshake.receipt, under.handshake.opensFiles
 	under.handshake = nil
 	if err != nil {
 		return nil, nil, err
@@ -96,6 +97,11 @@ func (d *acceptor) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo
 	if err != nil {
 		return nil, nil, err
 	}
+	isOldUser := secured.State.NegotiatedProtocol == api.BareProtocol && !opensFiles && !caller.Admin
+	if isOldUser && d.gateway.recordsOpens() {
+		_, _ = conn.Write(api.AppendBare(nil, api.KindFailure, []byte(errOpensNothing.Error())))
+		return nil, nil, errOpensNothing
+	}
 	a, entered := d.enter(caller)
 	if !caller.Admin && d.gateway.HasCompany(a.Account) && !a.handshakes.Allow() {
 		d.addressThrottle.slow(raw.RemoteAddr())
@@ -118,6 +124,9 @@ func (d *acceptor) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo
 		d.gateway.openConns.forget(who)
 		who.disconnect()
 	})}
+	if isOldUser {
+		d.gateway.hangUpOnceOpensAreRecorded(who, under)
+	}
 	if secured.State.NegotiatedProtocol == api.BareProtocol {
 		d.gateway.serveBare(conn, under, who)
 		return nil, nil, credentials.ErrConnDispatched

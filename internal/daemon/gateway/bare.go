@@ -170,6 +170,10 @@ func (b *bare) send() {
 }
 
 func (b *bare) end(err error) {
+	if err == errLeaving {
+		b.takeLeave()
+		return
+	}
 	if errors.As(err, new(meta.Code)) {
 		b.write(api.KindFailure, []byte(err.Error()))
 		_ = b.socket.flush()
@@ -178,10 +182,19 @@ func (b *bare) end(err error) {
 	b.hangUp()
 }
 
+// takeLeave does not hang up. The client's next request would bring a reset, which could overtake the last frame.
+func (b *bare) takeLeave() {
+	b.lane.ignore(b)
+	b.write(api.KindFarewell, nil)
+	_ = b.socket.flush()
+	b.outbox.close()
+	b.lane.leave(b)
+}
+
 func (b *bare) writeReplies(items []byte) {
 	b.silences.Store(0)
 	kind := api.KindItems
-	if b.gateway.cutOff.Load() {
+	if b.gateway.sendsClientsAway() {
 		kind = api.KindCutOff
 	}
 	var receipt []byte

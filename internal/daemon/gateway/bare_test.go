@@ -25,7 +25,7 @@ type bareClient struct {
 }
 
 func tryBare(t *testing.T, cell *gatewaytest.Cell, who *pki.Credentials) (*bareClient, error) {
-	c, err := sayHello(t, cell, who, api.BareProtocol, api.Receipt{}.String())
+	c, err := sayHello(t, cell, who, api.BareProtocol, api.Receipt{}.String(), api.OpensMark)
 	if err != nil {
 		return nil, err
 	}
@@ -207,5 +207,36 @@ func TestABarePipelineThatOffersNoReceiptIsToldWhyItIsRefused(t *testing.T) {
 	kind, _, err = c.frames.Next()
 	if err == nil {
 		t.Errorf("a frame of kind %d followed", kind)
+	}
+}
+
+// It would take a withheld locator for a real one.
+func TestAUsersClientThatOpensNothingIsRefusedWhileOpensAreRecorded(t *testing.T) {
+	cell := gatewaytest.Start(t, 1)
+	hello := func(caller meta.Caller, marks ...string) (*bareClient, api.Kind, string) {
+		c := must(sayHello(t, cell, cell.Credentials(caller), append([]string{api.BareProtocol, api.Receipt{}.String()}, marks...)...))
+		kind, body, err := c.frames.Next()
+		if err != nil {
+			t.Fatal(err)
+		}
+		return c, kind, string(body)
+	}
+	earlier, kind, _ := hello(gatewaytest.User)
+	if kind != api.KindCells {
+		t.Fatalf("before the log is started, its first frame is of kind %d", kind)
+	}
+	cell.Plant(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpSetAudit, Mode: uint32(meta.AuditOpens), Size: 100}})
+	gatewaytest.Eventually(t, "the earlier connection is ended", func() bool {
+		_, _ = earlier.Write(api.AppendBare(nil, api.KindItems, nil)) // the read fails too
+		_, _, err := earlier.frames.Next()
+		return err != nil
+	})
+	if _, kind, reason := hello(gatewaytest.User); kind != api.KindFailure || !strings.Contains(reason, "audit log") {
+		t.Errorf("its first frame is of kind %d, and says %q", kind, reason)
+	}
+	_, ofAdministrator, _ := hello(gatewaytest.Admin)
+	_, ofNewClient, _ := hello(gatewaytest.User, api.OpensMark)
+	if ofAdministrator != api.KindCells || ofNewClient != api.KindCells {
+		t.Errorf("an administrator's first frame is of kind %d, and a new client's of kind %d", ofAdministrator, ofNewClient)
 	}
 }

@@ -22,8 +22,8 @@ func TestNoFieldOfATypedRequestIsIgnored(t *testing.T) {
 	methods := api.File_api_ledgerline_proto.Services().ByName("Metadata").Methods()
 	ops := map[string]meta.Op{"CreateOpen": meta.OpCreate, "SetAttrClose": meta.OpClose, "EndSessions": meta.OpRevoke, "Arrivals": meta.OpMoves}
 	for op := meta.OpStat; op <= meta.LastOp; op++ {
-		// Gateways look for places and pin them themselves, only the Go client follows moves, caches and uses the trash, and the name Revoke was taken.
-		if op != meta.OpPlaces && op != meta.OpPin && op != meta.OpMoves && op != meta.OpRevoke && !op.IsCaching() && (op < meta.OpTrash || op > meta.OpSetGauge) {
+		// Gateways look for places and pin them themselves, only the Go client follows moves, caches and uses the trash and the audit log, and the name Revoke was taken.
+		if op != meta.OpPlaces && op != meta.OpPin && op != meta.OpMoves && op != meta.OpRevoke && op < meta.OpTrash {
 			ops[op.String()] = op
 		}
 	}

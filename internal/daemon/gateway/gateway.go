@@ -58,16 +58,22 @@ const (
 	cutOffTicks = node.Second
 )
 
-// gateway is the actor. Other goroutines use only post, cutOff, awaitsList, unmendedLeap, losslessLeap, lacksRoomForForward, receipts, capacity, openConns, lanes, watchers, handshakeLimiter, directory and the constant id, cellIndex, credentials and vouchJobs.
+// gateway is the actor. Other goroutines use only post, cutOff, givenNotice, taking, server, awaitsList, unmendedLeap, losslessLeap, lacksRoomForForward, receipts, capacity, openConns, lanes, watchers, handshakeLimiter, directory and the constant id, cellIndex, credentials and vouchJobs.
 type gateway struct {
 	*intake.Intake
+	auditMode auditMode
 	id        string
 	directory atomic.Pointer[[]string]
 	post      func(func())
 	now       func() time.Duration
 	fail      func(error)
 	health    *health.Server
+	server    *grpc.Server
 	cutOff    atomic.Bool
+	// givenNotice says that it will soon end, and taking lasts until it refuses all requests (leave.go).
+	givenNotice atomic.Bool
+	taking      context.Context
+	stopTaking  context.CancelFunc
 	// cellIndex is its own cell's among cells.
 	cellIndex   int
 	credentials *pki.Credentials
@@ -131,6 +137,7 @@ func New(env node.Env, post func(func()), listener net.Listener, setting *Settin
 	}
 	g := &gateway{Intake: intake.New(env, setting.cellIndex()), id: env.Self().ID, post: post, now: env.Now, fail: env.Fail, health: health.NewServer(), openConns: newOpenConns(), lanes: lanes}
 	g.capacity.most = cmp.Or(setting.MostConnections, mostConnections())
+	g.taking, g.stopTaking = context.WithCancel(context.Background())
 	g.directory.Store(&setting.Cells)
 	g.cellIndex = setting.cellIndex()
 	g.credentials = setting.Credentials
@@ -163,6 +170,7 @@ func New(env node.Env, post func(func()), listener net.Listener, setting *Settin
 	api.RegisterCellServer(checkingRegistrar{server}, cellService{gateway: g})
 	grpc_health_v1.RegisterHealthServer(server, g.health)
 	reflection.Register(server)
+	g.server = server
 	serving, stop := context.WithCancel(context.Background())
 	go g.followDirectory(serving, setting.Directories)
 	go g.followFirstCell(serving, setting)
@@ -173,6 +181,9 @@ func New(env node.Env, post func(func()), listener net.Listener, setting *Settin
 	go func() {
 		err := server.Serve(listener)
 		stop()
+		if g.taking.Err() != nil {
+			return // Leave ends the connections
+		}
 		server.Stop()
 		g.lanes.close()
 		if !errors.Is(err, net.ErrClosed) {

@@ -45,6 +45,8 @@ type handshake struct {
 	proofBytes int
 	hasTurn    bool
 	hasPass    bool
+	// opensFiles says that the hello had api.OpensMark.
+	opensFiles bool
 	// receipt is what the hello showed, if anything.
 	receipt *api.Receipt
 	// pushedOut is closed when a newer one takes its place.

@@ -73,6 +73,17 @@ func (l *lanes) close() {
 	}
 }
 
+// finish has each member end once it has been answered, and returns how many have yet to.
+func (l *lanes) finish(why error) (members int) {
+	for _, lane := range l.all {
+		for _, b := range lane.everyone() {
+			b.outbox.finish(why)
+			members++
+		}
+	}
+	return members
+}
+
 func openLane(loop Loop) (*lane, error) {
 	fd, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {

@@ -33,6 +33,7 @@ func (g *gateway) WriteMetrics(page metric.Page) {
 	if heard.fresh {
 		writeCell(page, heard.view)
 		writeMembers(page, heard.view)
+		writeAuditLog(page, g.readAuditLog(ctx))
 		writeEjections(page, heard.history.GetEjections())
 	}
 }

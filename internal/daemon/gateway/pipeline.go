@@ -41,12 +41,18 @@ func (p *pipeline) accept(items []byte) error {
 		return nil
 	}
 	p.outbox.expect(count)
+	// This is read after expect, so a pipeline that has ended with errLeaving takes nothing more.
+	refusing := p.gateway.taking.Err() != nil
 	b := spareBatches.Get().(*batch)
 	b.pipeline = p
 	b.calls = slices.Grow(b.calls, len(items)+count*p.who.conn.CallerBytes())
 	for len(items) > 0 {
 		tag, request, rest, _ := api.CutItem(items)
-		if code := b.add(tag, request); code != meta.OK {
+		code := meta.NoMajority
+		if !refusing {
+			code = b.add(tag, request)
+		}
+		if code != meta.OK {
 			p.outbox.put(tag, p.refusal(code), code)
 			p.outbox.wake()
 		}

@@ -33,6 +33,9 @@ type clusterSettings struct {
 	LongestTermSeconds uint64
 	// Shares has the names with more than one.
 	Shares map[string]uint32
+	// AuditLimit is 0 if the audit log was never started.
+	AuditMode  meta.AuditMode
+	AuditLimit uint64
 }
 
 // writesOver returns the writes that give these settings to a cell that has the former ones.
@@ -42,6 +45,9 @@ func (s *clusterSettings) writesOver(former *clusterSettings) (writes []meta.Req
 	}
 	if s.LongestTermSeconds != former.LongestTermSeconds {
 		writes = append(writes, meta.Request{Op: meta.OpSetLongestTerm, Period: s.LongestTermSeconds})
+	}
+	if s.AuditMode != former.AuditMode || s.AuditLimit != former.AuditLimit {
+		writes = append(writes, meta.Request{Op: meta.OpSetAudit, Mode: uint32(s.AuditMode), Size: s.AuditLimit})
 	}
 	for name, shares := range s.Shares {
 		if shares != former.Shares[name] {
@@ -128,6 +134,16 @@ func (g *gateway) readSettings(ctx context.Context) (*clusterSettings, error) {
 			count, _ := binary.Uvarint(shares.Value)
 			s.Shares[string(shares.Key[1:])] = uint32(count)
 		})
+	})
+	copying.Go(func() error {
+		reply, err := g.doOwn(ctx, meta.Request{Op: meta.OpAudit})
+		if err == nil {
+			s.AuditMode, s.AuditLimit = reply.Audit.Mode, reply.Audit.Limit
+		}
+		if err == meta.Invalid { // under rules 7
+			return nil
+		}
+		return err
 	})
 	usage, err := g.doOwn(ctx, meta.Request{Op: meta.OpUsage, Flags: meta.WithDetails})
 	err = errors.Join(err, copying.Wait())

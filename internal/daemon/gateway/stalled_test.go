@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"time"
 
 	"ledgerline/internal/core/intake"
@@ -38,7 +39,7 @@ var leader = &node.Peer{ID: "m1"}
 
 func newStalled() *stalled {
 	s := &stalled{env: new(recorder), replies: map[meta.Code]int{}}
-	s.gateway = &gateway{Intake: intake.New(s.env, 0), now: s.env.Now, openConns: newOpenConns()}
+	s.gateway = &gateway{Intake: intake.New(s.env, 0), now: s.env.Now, openConns: newOpenConns(), taking: context.Background()}
 	s.Receive(leader, &wire.Message{Body: &wire.Message_History{History: new(wire.History)}})
 	s.Receive(leader, &wire.Message{Body: &wire.Message_View{View: &wire.View{Leader: leader.ID}}})
 	return s

@@ -1,9 +1,12 @@
 package gateway
 
 import (
+	"context"
 	"io"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	"ledgerline/api"
 )
@@ -16,6 +19,7 @@ func (s metadataService) Pipeline(stream api.Metadata_PipelineServer) error {
 	filled := make(chan struct{}, 1)
 	p := newPipeline(s.gateway, identityOf(stream.Context()), func() { signal(filled) })
 	defer p.outbox.close()
+	defer context.AfterFunc(s.taking, func() { p.outbox.finish(status.Error(codes.Unavailable, errLeaving.Error())) })()
 	place := rpcOf(stream.Context())
 	place.hold()
 	go func() {
@@ -30,7 +34,7 @@ func (s metadataService) Pipeline(stream api.Metadata_PipelineServer) error {
 			return stream.Context().Err()
 		}
 		finished, err := p.outbox.drain(func(items []byte) error {
-			frame.Items, frame.CutOff = items, s.cutOff.Load()
+			frame.Items, frame.CutOff = items, s.sendsClientsAway()
 			defer frame.Reset()
 			return stream.Send(&frame)
 		})

@@ -38,6 +38,8 @@ const (
 	pulse = 250 * time.Millisecond
 	// silenceLimit is counted in pulses, which skip this node's own stalls.
 	silenceLimit = 3 * time.Second
+	// wardenLull is how long a warden's link goes without a ping. One that has no node in the cell reports a little more often.
+	wardenLull = 7 * pulse
 )
 
 var (
@@ -63,8 +65,8 @@ type conn struct {
 	// pushingBack is set while the reader waits for our own loop, when the
 	// silence is not the peer's.
 	pushingBack atomic.Bool
-	// silence belongs to keepPulsing.
-	silence time.Duration
+	// silence is the peer's, and lull this node's own. They belong to keepPulsing.
+	silence, lull time.Duration
 	// untold says that the inbox has messages of which the loop has not been told. It belongs to the reader.
 	untold bool
 
@@ -144,11 +146,16 @@ func (c *conn) pulse() {
 	}
 }
 
-// ping says something, unless that has been done since the last pulse or is being done.
+// ping says something, unless that has been done lately or is being done.
 func (c *conn) ping() {
-	if c.socket.spoke.Swap(false) || !c.writing.TryLock() {
+	if c.lull += pulse; c.socket.spoke.Swap(false) {
+		c.lull = 0
+	}
+	isWardens := c.peer.Kind == node.Warden || c.mesh.self.Kind == node.Warden
+	if c.lull == 0 || isWardens && c.lull < wardenLull || !c.writing.TryLock() {
 		return
 	}
+	c.lull = 0
 	defer c.writing.Unlock()
 	if err := c.seal(ping); err != nil {
 		c.close(err)

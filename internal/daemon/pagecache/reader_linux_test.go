@@ -105,3 +105,32 @@ func TestABadReadFailsItsBatchAndNoLaterOne(t *testing.T) {
 		}
 	})
 }
+
+// A read across the file's end is never filled at the first try, whatever the cache holds.
+func TestOnlySoManyMissesAreStartedAtOnce(t *testing.T) {
+	eachWay(t, func(t *testing.T, r *Reader, f variant.File, contents []byte) {
+		batch := make([]variant.Read, 2*machineDepth+1)
+		for i := range batch {
+			batch[i] = variant.Read{File: f, Offset: fileBlocks * block, Into: r.Buffer(1)}
+		}
+		if started, _ := r.start(batch); started != machineDepth {
+			t.Errorf("the first caller started %d", started)
+		}
+		if started, _ := r.start(batch); started != 1 {
+			t.Errorf("the second caller started %d", started)
+		}
+		held := r.inFlight.Load()
+		err := r.Read(batch)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for i, read := range batch {
+			if !bytes.Equal(read.Into[:read.Filled], contents[read.Offset:]) {
+				t.Fatalf("beside those, read %d got %d bytes, or the wrong ones", i, read.Filled)
+			}
+		}
+		if left := r.inFlight.Load() - held; left != 0 {
+			t.Errorf("%d reads still count as in flight", left)
+		}
+	})
+}

@@ -66,6 +66,9 @@ func callerURI(c meta.Caller) *url.URL {
 	if c.Admin {
 		fields.Set("admin", "true")
 	}
+	if c.GivesRoots {
+		fields.Set("roots", "true")
+	}
 	return &url.URL{Scheme: scheme, Host: clientRole, RawQuery: fields.Encode()}
 }
 
@@ -86,7 +89,7 @@ func CallerOf(certificate *x509.Certificate) (meta.Caller, error) {
 		}
 		ids = append(ids, uint32(id))
 	}
-	caller := meta.Caller{Name: fields.Get("name"), Admin: fields.Get("admin") == "true"}
+	caller := meta.Caller{Name: fields.Get("name"), Admin: fields.Get("admin") == "true", GivesRoots: fields.Get("roots") == "true"}
 	caller.UID, caller.GID = ids[0], ids[1]
 	caller.Groups = append(caller.Groups, ids[2:]...)
 	return caller, checkCaller(caller)

@@ -32,9 +32,13 @@ func MainExecutor(open variant.Open) {
 
 func buildExecutor(kit *Kit) (node.Actor, error) {
 	dir := filepath.Join(kit.Config.Dir, "store")
-	options := variant.Options{Dir: dir, MemoryBytes: kit.Config.MemoryBytes, Reader: pagecache.New(dir), Writer: background.Alone()}
+	neighbours := neighboursOf(kit.Env.Self().ID, kit.Config.Cell.Executors)
+	options := variant.Options{Dir: dir, MemoryBytes: kit.Config.MemoryBytes, Reader: pagecache.Beside(dir, neighbours), Writer: background.Alone()}
 	options.Phase = phaseOf(kit.Env.Self().ID, kit.Config.Cell.Executors)
-	return executor.New(kit.Env, &kit.Config.Cell, func() (variant.Store, error) { return openSettled(options, kit.Open) })
+	store := &storeOpener{options: options, engine: kit.Open, stopWarming: func() {}}
+	// A warden leaves about as much for an executor's page cache as it gives the executor.
+	store.warming = osdisk.Warming{ShareBytes: options.MemoryBytes, Neighbours: neighbours}
+	return executor.New(kit.Env, &kit.Config.Cell, store.open)
 }
 
 // phaseOf spreads the copies of a variant evenly, and shifts each variant's by a little, so that no two executors have the same.
@@ -53,16 +57,39 @@ func phaseOf(self string, executors []node.Member) float64 {
 	return (float64(slices.Index(fellows, place)) + shift) / float64(len(fellows))
 }
 
-// openSettled shows an engine only what a power cut would leave. It takes whatever it can
+// neighboursOf counts the other executors on the same machine.
+func neighboursOf(self string, executors []node.Member) (neighbours int) {
+	place := slices.IndexFunc(executors, func(m node.Member) bool { return m.ID == self })
+	for i, m := range executors {
+		if place >= 0 && i != place && m.Machine == executors[place].Machine {
+			neighbours++
+		}
+	}
+	return neighbours
+}
+
+// A storeOpener opens an executor's store, and again after each wipe.
+type storeOpener struct {
+	options     variant.Options
+	engine      variant.Open
+	warming     osdisk.Warming
+	stopWarming func()
+}
+
+// open shows an engine only what a power cut would leave. It takes whatever it can
 // read for durable, and its marks then let the kept checkpoints go.
-func openSettled(options variant.Options, open variant.Open) (variant.Store, error) {
-	if err := makeDurableDir(options.Dir); err != nil {
+func (o *storeOpener) open() (variant.Store, error) {
+	// A page that is being read cannot be dropped from the cache.
+	o.stopWarming()
+	if err := makeDurableDir(o.options.Dir); err != nil {
 		return nil, err
 	}
-	if err := osdisk.Dir(options.Dir).Settle(); err != nil {
+	folder := osdisk.Dir(o.options.Dir)
+	if err := folder.Settle(); err != nil {
 		return nil, err
 	}
-	return open(options)
+	o.stopWarming = o.warming.Start(folder)
+	return o.engine(o.options)
 }
 
 // makeDurableDir syncs the parent, which a variant knows nothing of.

@@ -100,7 +100,7 @@ func TestAStoreIsOpenedOnlyOnWhatTheDiskHolds(t *testing.T) {
 		return contents
 	}
 	seen := map[string][]byte{}
-	_, err := openSettled(variant.Options{Dir: dir}, func(variant.Options) (variant.Store, error) {
+	_, err := openOnce(dir, func(variant.Options) (variant.Store, error) {
 		seen[created], seen[overwritten] = read(created), read(overwritten)
 		return nil, nil
 	})
@@ -132,7 +132,7 @@ func TestOldFailuresOfManyFilesCostOneStart(t *testing.T) {
 
 	var err error
 	for range 2 {
-		_, err = openSettled(variant.Options{Dir: dir}, func(variant.Options) (variant.Store, error) { return nil, nil })
+		_, err = openOnce(dir, func(variant.Options) (variant.Store, error) { return nil, nil })
 	}
 	if err != nil {
 		t.Errorf("the second start on a healed disk fails too: %v", err)
@@ -168,4 +168,10 @@ func TestCopiesOfAVariantAreFarApartInPhase(t *testing.T) {
 			}
 		}
 	}
+}
+
+func openOnce(dir string, engine variant.Open) (variant.Store, error) {
+	opener := &storeOpener{options: variant.Options{Dir: dir}, engine: engine, stopWarming: func() {}}
+	defer func() { opener.stopWarming() }()
+	return opener.open()
 }

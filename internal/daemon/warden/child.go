@@ -30,6 +30,8 @@ type child struct {
 	// dead is closed once status is set.
 	dead   chan struct{}
 	status *os.ProcessState
+	// uptime is set once the instance is over.
+	uptime time.Duration
 }
 
 // spawn binds the node's sockets for it, so that a port that is taken is the
@@ -198,6 +200,17 @@ func (c *child) excess() error {
 		return nil
 	}
 	return c.policy.Excess(c.process.Pid)
+}
+
+// askToEnd gives a gateway the time to answer what it has taken.
+func (c *child) askToEnd(ctx context.Context) {
+	const patience = 5 * time.Second
+	_ = c.process.Signal(syscall.SIGTERM) // it may have ended already
+	select {
+	case <-c.dead:
+	case <-time.After(patience):
+	case <-ctx.Done():
+	}
 }
 
 // kill returns once the process is gone, with its sockets and its writes.

@@ -18,7 +18,11 @@ import (
 	"ledgerline/internal/daemon/pki"
 )
 
-const reportEvery = 100 * time.Millisecond
+const (
+	reportEvery = 100 * time.Millisecond
+	// restTicks spaces the reports of a machine that has no node in the cell (journal/machines-without-a-node.md).
+	restTicks = 15
+)
 
 // config is what a layout says of one cell and one machine. It never changes.
 type config struct {
@@ -92,8 +96,8 @@ type cellGroup struct {
 	view        *wire.View
 	// sinceLink has each monitor's last report on its present link. An earlier one may be from before a recovery.
 	sinceLink map[string]*wire.DisposalReport
-	// silence counts the ticks since a view came.
-	silence int
+	// silence counts the ticks since a view came, and unreported those since the last report.
+	silence, unreported int
 }
 
 func (w *Warden) newCellGroup(o orders, cell string, programs Programs, observe func(*cluster.Cell, *wire.View)) *cellGroup {
@@ -163,7 +167,9 @@ func (g *cellGroup) attend(ctx context.Context) error {
 				return err
 			}
 			g.review()
-			g.report(mesh)
+			if g.unreported++; g.unreported >= restTicks || !g.rests() {
+				g.report(mesh)
+			}
 		case <-g.changed:
 			g.report(mesh)
 		case o := <-g.newOrders:
@@ -236,7 +242,18 @@ func (g *cellGroup) review() {
 	}
 }
 
+// rests reports whether the machine has no node in the cell, knows of no layout on its way, and had a view for its last report.
+func (g *cellGroup) rests() bool {
+	settled := g.choice.Committed != nil && g.choice.Folder.Serial <= g.choice.Committed.Serial && g.proposed.Load().within(proposalLasts) == nil
+	return settled && !g.config.Load().hasNodesHere() && g.view != nil && g.silence <= restTicks
+}
+
+func (cfg *config) hasNodesHere() bool {
+	return slices.ContainsFunc(cfg.cell.Nodes, func(n cluster.Node) bool { return n.Machine == cfg.machine.Name })
+}
+
 func (g *cellGroup) report(mesh *link.Mesh) {
+	g.unreported = 0
 	var described []*wire.Process
 	for _, sv := range g.supervisors {
 		described = append(described, sv.describe())

@@ -171,7 +171,11 @@ func (w *Warden) States() map[string]CellState {
 	for _, group := range w.groups.Range {
 		g := group.(*cellGroup)
 		cfg := g.config.Load()
-		state := CellState{Committed: cfg.committed, RecoveredAt: &cfg.recoveredAt, View: g.shownView.Load().within(newsLasts), Silences: map[string][]*wire.Silence{}}
+		viewLasts := newsLasts
+		if !cfg.hasNodesHere() {
+			viewLasts += restTicks * reportEvery
+		}
+		state := CellState{Committed: cfg.committed, RecoveredAt: &cfg.recoveredAt, View: g.shownView.Load().within(viewLasts), Silences: map[string][]*wire.Silence{}}
 		for monitor, report := range *g.reports.Load() {
 			if g.now()-time.Duration(report.AskedAt) < newsLasts {
 				state.Silences[monitor] = report.Silences

@@ -28,6 +28,10 @@ const (
 	// A failing disk often heals, and fails all its nodes at once. It counts only after so
 	// many failures in a row, which take about a minute. So does one that the executor has hogged.
 	diskFailuresForDamage = 35
+	// A bad sector may be met long after each start. It counts once the disk has ended so many instances
+	// that had lasted, with none between them that ran for steadyUptime.
+	relapsesForDamage = 5
+	steadyUptime      = time.Hour
 	// The first failure costs no wait. From the second on, the wait doubles.
 	firstBackoff = 50 * time.Millisecond
 	lastBackoff  = 2 * time.Second
@@ -56,6 +60,7 @@ type supervisor struct {
 	credentials *pki.Credentials
 	failures    int // attempts in a row that did not outlive minUptime
 	crashes     int // those of them that may be the data's fault
+	relapses    int // instances that outlived it, and were then ended by a disk that had room
 
 	// moving is held while a store is being set aside, or one that was is being deleted.
 	moving sync.Mutex
@@ -242,7 +247,12 @@ func (sv *supervisor) live(ctx context.Context, output io.Writer) error {
 		s.unconfined = c.unconfined
 	})
 
+	began := time.Now()
 	reason := sv.supervise(ctx, c, instance)
+	c.uptime = time.Since(began)
+	if reason == errOutdated && sv.node.Kind == node.Gateway {
+		c.askToEnd(ctx)
+	}
 	c.kill()
 	if ctx.Err() != nil {
 		return nil
@@ -264,7 +274,7 @@ func (sv *supervisor) rebuild(ctx context.Context, old uint64) error {
 	if err != nil {
 		return err
 	}
-	sv.credentials, sv.failures, sv.crashes = credentials, 0, 0
+	sv.credentials, sv.failures, sv.crashes, sv.relapses = credentials, 0, 0, 0
 	sv.update(func(s *state) { s.incarnation, s.damaged = incarnation, false })
 	return nil
 }
@@ -288,18 +298,23 @@ func (sv *supervisor) supervise(ctx context.Context, c *child, instance uint64) 
 		select {
 		case <-sv.newDirective:
 		case <-grown:
-			sv.failures, sv.crashes = 0, 0
-			sv.update(func(s *state) {
-				s.damaged = false
-				s.versions.stopped = program{}
-			})
-			sv.recordKnown()
+			sv.recordLasting()
 		case <-c.dead:
 			return errors.New("it exited")
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
 	}
+}
+
+// recordLasting is called when an instance has outlived minUptime.
+func (sv *supervisor) recordLasting() {
+	sv.failures, sv.crashes = 0, 0
+	sv.update(func(s *state) {
+		s.damaged = false
+		s.versions.stopped = program{}
+	})
+	sv.recordKnown()
 }
 
 // recordFailedStart takes a failure for the warden's own trouble, which says nothing about the
@@ -315,9 +330,25 @@ func (sv *supervisor) recordFailedStart(ctx context.Context, err error) {
 	}
 }
 
+// recordRelapse counts only what an executor says of its disk, since a signal from outside can look like any other crash.
+func (sv *supervisor) recordRelapse(ctx context.Context, c *child) {
+	if c.uptime >= steadyUptime {
+		sv.relapses = 0
+	}
+	if sv.node.Kind != node.Executor || c.uptime < minUptime || c.status.ExitCode() != process.ExitDiskFailed || sv.folder.isFull() || sv.onlyLacksRoom(ctx) {
+		return
+	}
+	sv.relapses++
+	if sv.relapses >= relapsesForDamage {
+		// It is treated as one that cannot start. The wait before its next start lets the monitor see that it is down.
+		sv.failures, sv.crashes = diskFailuresForDamage, crashesForDamage
+	}
+}
+
 // recordExit reports the end of an instance. A node that was killed did not fail, unless
 // it was for filling the disk.
 func (sv *supervisor) recordExit(ctx context.Context, c *child, instance uint64, reason error) error {
+	sv.recordRelapse(ctx, c)
 	diskFailed := c.status.ExitCode() == process.ExitDiskFailed || errors.Is(reason, confine.ErrDiskShare)
 	if c.status.ExitCode() == process.ExitForeign {
 		// However often that happens, it says nothing against the data.

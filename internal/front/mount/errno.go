@@ -23,6 +23,7 @@ var errnos = map[meta.Code]syscall.Errno{
 	meta.TooManyLinks: syscall.EMLINK,
 	meta.NoAttribute:  syscall.ENODATA,
 	meta.NoSpace:      syscall.ENOSPC,
+	meta.AuditFull:    syscall.ENOSPC,
 	meta.Retained:     syscall.EPERM,
 	meta.CrossVolume:  syscall.EXDEV,
 }

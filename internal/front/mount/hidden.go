@@ -7,13 +7,43 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"ledgerline/client"
 	"ledgerline/meta"
 )
 
 // This file is about a file whose digest and locator the cell hides, because the certificate's
 // user may not read it (spec/SPEC.md §6). A shared mount is an administrator's, and sees them all.
 
-func isHidden(attr *meta.Attr) bool { return attr.Digest == meta.HiddenDigest }
+// A locator that is withheld until the file is opened (spec/SPEC.md §22) counts as hidden too.
+
+func isHidden(attr *meta.Attr) bool {
+	return attr.Digest == meta.HiddenDigest || attr.Locator == meta.WithheldLocator
+}
+
+// located asks through a handle if the locator of an open file is withheld, since its writers would take any change of the inode for
+// a rewrite. It returns the attributes that it was given if that fails. The node may be nil, and its work lock may be held or not.
+func (fs *filesystem) located(n *node, attr *meta.Attr) *meta.Attr {
+	if attr.Locator != meta.WithheldLocator || n == nil || n.stored().Version >= attr.Version {
+		return attr
+	}
+	var session *client.Session
+	stat := meta.Request{Op: meta.OpStat, At: n.inode}
+	n.mu.Lock()
+	for _, h := range n.handles {
+		if h.id != 0 {
+			session, stat.Handle = h.session, h.id
+		}
+	}
+	n.mu.Unlock()
+	if session == nil {
+		return attr
+	}
+	reply, err := fs.cell.senderIn(session)(&stat)
+	if err != nil {
+		return attr
+	}
+	return &reply.Attr
+}
 
 // unveiled is stored, but asks through a handle that reads the file if the contents are hidden. It needs the work lock.
 func (fs *filesystem) unveiled(n *node) (meta.Attr, error) {
@@ -21,7 +51,9 @@ func (fs *filesystem) unveiled(n *node) (meta.Attr, error) {
 	if !isHidden(&attr) {
 		return attr, nil
 	}
-	i := slices.IndexFunc(n.handles, func(h *handle) bool { return h.access&meta.Read != 0 && h.id != 0 })
+	i := slices.IndexFunc(n.handles, func(h *handle) bool {
+		return attr.Locator == meta.WithheldLocator || h.access&meta.Read != 0 && h.id != 0
+	})
 	if i < 0 {
 		return attr, nil
 	}

@@ -51,7 +51,7 @@ func (fs *filesystem) enter(attr *meta.Attr, header *fuse.InHeader, name string,
 	if n := fs.nodes.get(attr.Inode); n != nil && attr.Version < n.stored().Version {
 		fs.observe(n, attr)
 	}
-	v := fs.nodes.remember(attr, fs.needsOwnView(header.Pid, attr.Inode))
+	v := fs.nodes.remember(fs.located(fs.nodes.get(attr.Inode), attr), fs.needsOwnView(header.Pid, attr.Inode))
 	if p := (place{header.NodeId, name}); attr.Type == meta.TypeDirectory {
 		fs.tree.put(attr.Inode, p)
 		fs.foundDirectories.put(header.Pid, foundDirectory{p, attr.Inode})

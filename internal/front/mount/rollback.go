@@ -7,7 +7,7 @@ import "ledgerline/meta"
 
 // observe is node.observe, and asks again about a reply that seems to have been overtaken.
 func (fs *filesystem) observe(n *node, attr *meta.Attr) {
-	if n.observe(attr) {
+	if n.observe(fs.located(n, attr)) {
 		return
 	}
 	known := n.stored().Version

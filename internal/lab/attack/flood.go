@@ -163,7 +163,7 @@ func (f *flood) overBare(ctx context.Context, s *source, counts *answers) {
 		_ = raw.Close()
 	})
 	config := f.tls.Clone()
-	config.NextProtos = []string{api.BareProtocol, api.Receipt{}.String()}
+	config.NextProtos = []string{api.BareProtocol, api.Receipt{}.String(), api.OpensMark}
 	conn := tls.Client(raw, config)
 	frames := api.BareReader{From: conn, MaxBodyBytes: api.MaxReplyFrameBytes}
 	send := func(items []byte) error {

@@ -37,6 +37,8 @@ type Options struct {
 	// Part, if set, is the one machine to run, of the cell in the folder Deployment,
 	// which "ledgerline deploy" has written. Other labs run the others.
 	Part, Deployment string
+	// WholeBy, if set, is when Start stops waiting for the last nodes, so that one slow standby cannot spoil a run of many machines.
+	WholeBy time.Time
 	// Settings begin a deployment's cluster file, such as "standbys = 0".
 	Settings string
 	// Backup, if given, is a file that the cluster is imported from. Without Machines or Part, the import is given Args too.
@@ -60,6 +62,9 @@ type Cell struct {
 	board    *control.Board   // nil if the cell is somebody else's
 	watchers []*client.Client // one for each gateway
 	asking   []atomic.Bool    // by watcher: askAll awaits its answer
+	// glances says that only the first cell is asked, and seldom, except while awaiting is above 0.
+	glances  bool
+	awaiting atomic.Int32
 	machines []*machine
 	volumes  []*volume
 	faultLog *os.File // nil if the cell is somebody else's
@@ -84,7 +89,7 @@ type Cell struct {
 }
 
 func newCell(options Options, config string) *Cell {
-	c := &Cell{options: options, config: config, random: rand.New(rand.NewPCG(uint64(options.Seed), 0))}
+	c := &Cell{options: options, config: config, glances: options.Part != "", random: rand.New(rand.NewPCG(uint64(options.Seed), 0))}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c
 }
@@ -145,7 +150,17 @@ func appendTo(path string) (*os.File, error) {
 // Observe watches a cell that somebody else runs. It can do no faults to it,
 // and knows of none, so its account calls every ejection false. Judge can excuse them.
 func Observe(ctx context.Context, config string, progress io.Writer) (*Cell, error) {
-	c := newCell(Options{Progress: progress}, config)
+	return newCell(Options{Progress: progress}, config).observe(ctx)
+}
+
+// Glance is like Observe, for a caller that needs no account.
+func Glance(ctx context.Context, config string) (*Cell, error) {
+	c := newCell(Options{}, config)
+	c.glances = true
+	return c.observe(ctx)
+}
+
+func (c *Cell) observe(ctx context.Context) (*Cell, error) {
 	c.book.foreignClock = true
 	if err := c.watch(ctx); err != nil {
 		return nil, errors.Join(err, c.Stop())

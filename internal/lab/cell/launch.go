@@ -48,7 +48,17 @@ func (c *Cell) launch(ctx context.Context) error {
 			return err
 		}
 	}
-	return c.awaitReady(ctx)
+	if c.options.WholeBy.IsZero() {
+		return c.awaitReady(ctx)
+	}
+	waiting, cancel := context.WithDeadline(ctx, c.options.WholeBy)
+	defer cancel()
+	err := c.awaitReady(waiting)
+	if errors.Is(err, context.DeadlineExceeded) {
+		c.say("the cluster is not whole yet")
+		return nil
+	}
+	return err
 }
 
 // boot starts a machine's warden.

@@ -113,7 +113,10 @@ func (c *Cell) aimPlan(ctx context.Context, start time.Time, p *Plan, aimed chan
 		if !sleep(ctx, time.Until(start.Add(f.At-aimLead))) {
 			return
 		}
-		victim := a.draw(f, c.Status())
+		asking, cancel := context.WithTimeout(ctx, aimLead-pollEvery)
+		status, _ := c.Await(asking, func(Status) bool { return true }) // failing that, the last one will do
+		cancel()
+		victim := a.draw(f, status)
 		if f.draws() && victim.ID == "" {
 			c.leaveOut(f)
 			continue

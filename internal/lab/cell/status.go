@@ -11,7 +11,11 @@ import (
 	"ledgerline/client"
 )
 
-const pollEvery = 25 * time.Millisecond
+const (
+	pollEvery = 25 * time.Millisecond
+	// glanceEvery is for the labs that judge nothing. A hundred of those, at the other pace, would be most of a cluster's load.
+	glanceEvery = 10 * time.Second
+)
 
 // Status is a cell as "ledgerline status" shows it.
 type Status client.CellStatus
@@ -65,6 +69,8 @@ func (c *Cell) Status() Status {
 
 // Await returns the first status from now on that meets a condition.
 func (c *Cell) Await(ctx context.Context, condition func(Status) bool) (Status, error) {
+	c.awaiting.Add(1)
+	defer c.awaiting.Add(-1)
 	for began := time.Now(); ; {
 		c.mu.Lock()
 		status, fresh := c.status, c.heard.After(began)
@@ -84,6 +90,9 @@ func (c *Cell) watch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if c.glances {
+		config.Cells = config.Cells[:1]
+	}
 	for i := range config.Cells[0].Gateways {
 		watcher, err := client.Dial(ctx, config, client.Options{Gateway: i})
 		if err != nil {
@@ -93,8 +102,15 @@ func (c *Cell) watch(ctx context.Context) error {
 	}
 	c.asking = make([]atomic.Bool, len(c.watchers))
 	c.background.Go(func() {
-		for sleep(c.ctx, pollEvery) {
-			c.poll()
+		for polled := time.Now(); sleep(c.ctx, pollEvery); {
+			if !c.glances || c.awaiting.Load() > 0 || time.Since(polled) >= glanceEvery {
+				polled = time.Now()
+				c.poll()
+			} else if c.board != nil {
+				c.mu.Lock()
+				c.failed = cmp.Or(c.failed, c.followOrders())
+				c.mu.Unlock()
+			}
 		}
 	})
 	_, err = c.Await(ctx, func(Status) bool { return true })

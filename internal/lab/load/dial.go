@@ -14,8 +14,9 @@ import (
 const dialsAtOnce = 64
 
 // Dial opens count connections to Ledgerline, dealt to the gateways in turn,
-// and returns them with a function that closes them.
-func Dial(ctx context.Context, config *client.Config, count int) ([]Conn, func(), error) {
+// and returns them with a function that closes them. Among several cells each finds the given
+// volumes, so that a load measures no handshakes. The first does so alone, and shows the others the way.
+func Dial(ctx context.Context, config *client.Config, count int, volumes ...string) ([]Conn, func(), error) {
 	conns := make([]Conn, count)
 	closeAll := func() {
 		for _, conn := range conns {
@@ -26,13 +27,21 @@ func Dial(ctx context.Context, config *client.Config, count int) ([]Conn, func()
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(dialsAtOnce)
+	scouted := make(chan struct{})
 	for i := range conns {
 		group.Go(func() error {
-			c, err := client.Dial(ctx, config, client.Options{Gateway: i})
-			if err == nil {
-				conns[i] = clientConn{c}
+			if i == 0 {
+				defer close(scouted)
+			} else if len(volumes) > 0 {
+				<-scouted
 			}
-			return err
+			c, err := client.Dial(ctx, config, client.Options{Gateway: i})
+			if err != nil {
+				return err
+			}
+			conns[i] = clientConn{c}
+			findVolumes(ctx, c, volumes)
+			return nil
 		})
 	}
 	if err := group.Wait(); err != nil {
@@ -40,6 +49,21 @@ func Dial(ctx context.Context, config *client.Config, count int) ([]Conn, func()
 		return nil, nil, err
 	}
 	return conns, closeAll, nil
+}
+
+// findVolumes stops at an error, which the load will meet and count.
+func findVolumes(ctx context.Context, c *client.Client, volumes []string) {
+	if len(c.Cells()) == 1 {
+		return
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, volume := range volumes {
+		group.Go(func() error {
+			_, err := c.Stat(ctx, volume)
+			return err
+		})
+	}
+	_ = group.Wait()
 }
 
 type clientConn struct{ *client.Client }

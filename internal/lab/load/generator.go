@@ -18,6 +18,8 @@ import (
 const (
 	// opsPerPacer is a rate that keeps one pacer about a third busy.
 	opsPerPacer = 42_000
+	// With more than fewConnections each request is a packet of its own, which the pacer sends. That costs it about eight times as much.
+	fewConnections, packetsPerPacer = 1000, 5000
 	// maxPooled bounds each pool of things that later operations may use.
 	maxPooled = 100_000
 )
@@ -53,8 +55,12 @@ type Generator struct {
 
 // NewGenerator opens the workload's sessions, spread over the connections.
 func NewGenerator(ctx context.Context, ns *Namespace, w *workload.Workload, conns []Conn) (*Generator, error) {
+	pacers := Pacers(w)
+	if len(conns) > fewConnections {
+		pacers = int(math.Ceil(w.PeakRate() / packetsPerPacer))
+	}
 	g := &Generator{
-		ns: ns, workload: w, recorder: report.NewRecorder(Pacers(w), w.Total()),
+		ns: ns, workload: w, recorder: report.NewRecorder(pacers, w.Total()),
 		key:       naming.Hash(uint64(w.Seed) + uint64(ns.details.len())<<32 + uint64(ns.files.len())),
 		vacancies: queue[uint32]{limit: int(ns.spotCount())},
 		links:     queue[hardLink]{limit: maxPooled},

@@ -121,6 +121,14 @@ func (ns *Namespace) path(p place) string {
 	return string(ns.AppendName(append(ns.appendDirPath(buffer[:0], p.dir), '/'), p.name))
 }
 
+// Volumes returns the paths of the top-level directories.
+func (ns *Namespace) Volumes() (paths []string) {
+	for id := range dirID(volumeCount) {
+		paths = append(paths, ns.dirPath(id))
+	}
+	return paths
+}
+
 func (ns *Namespace) dirPath(id dirID) string {
 	var buffer [512]byte
 	return string(ns.appendDirPath(buffer[:0], id))

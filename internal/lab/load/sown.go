@@ -18,8 +18,8 @@ import (
 const (
 	// usedXattr marks the first volume of a share that a run has taken.
 	usedXattr = "user.ledgerline-lab.used"
-	// sampledFiles is about the most that Verify reads back of what a run has left alone.
-	sampledFiles = 1 << 24
+	// MostSampled is the largest share that is held and read back whole.
+	MostSampled = 1 << 24
 )
 
 // ErrShareUsed says that a share may no longer be as it was sown.
@@ -37,7 +37,7 @@ type sown struct {
 	heirs sync.Map
 	// files[i] is guarded by the namespace's locks[i].
 	files [lockCount]sownFiles
-	// sampled is sampledFiles, but in tests.
+	// sampled is about the most that Verify reads back of what a run has left alone.
 	sampled uint32
 }
 
@@ -48,18 +48,21 @@ type sownFiles struct {
 }
 
 // NewSown returns the namespace of a share, counted from 0, of a cluster that was sown by a plan.
-// Beyond sampledFiles, its time and memory do not depend on the number of files.
-func NewSown(plan sow.Plan, index int) *Namespace {
-	if plan.Namespace.Files <= sampledFiles {
+// Verify reads back about sampled of the files that a run has left alone, which must be from 1 to MostSampled.
+// Beyond that many, its time and memory do not depend on the number of files.
+func NewSown(plan sow.Plan, index, sampled int) *Namespace {
+	if plan.Namespace.Files <= sampled {
 		return newTabled(plan, index)
 	}
-	return newUntabled(plan, index)
+	ns := newUntabled(plan, index)
+	ns.sown.sampled = uint32(sampled)
+	return ns
 }
 
 func newShare(plan sow.Plan, index int) (*Namespace, *sown) {
 	share := plan.Share(index)
 	ns := newNamespace(Plan{plan.Namespace, plan.Seed, share.Prefix()}, share.Speller)
-	s := &sown{share: share, sampled: sampledFiles}
+	s := &sown{share: share, sampled: MostSampled}
 	ns.tree = s
 	return ns, s
 }

@@ -185,7 +185,7 @@ func TestASmallShareIsInTablesAndAsTheSparseFormHasIt(t *testing.T) {
 	t.Parallel()
 	w := everything()
 	plan := planFor(t, w, 2, false)
-	tabled, sparse := NewSown(plan, 1), newUntabled(plan, 1)
+	tabled, sparse := NewSown(plan, 1, MostSampled), newUntabled(plan, 1)
 	if tabled.sown != nil || tabled.Files() != sparse.Files() || tabled.Dirs() != sparse.Dirs() {
 		t.Fatalf("it has %d files in %d directories, want %d in %d, and in tables", tabled.Files(), tabled.Dirs(), sparse.Files(), sparse.Dirs())
 	}
@@ -211,7 +211,7 @@ func TestAGeneratorOfABillionSownFilesBeginsSmall(t *testing.T) {
 	plan, s := planFor(t, w, 1, false), startService(t)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	g, err := NewGenerator(t.Context(), NewSown(plan, 0), w, s.conns())
+	g, err := NewGenerator(t.Context(), NewSown(plan, 0, MostSampled), w, s.conns())
 	if err != nil {
 		t.Fatal(err)
 	}

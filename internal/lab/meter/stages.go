@@ -133,17 +133,27 @@ func stagesOf(passages []passage, reads bool) (stages []report.Stage) {
 	if len(passages) == 0 {
 		return nil
 	}
+	whole := stageOf("all of these", passages, 0, len(stageNames))
+	slowest := slices.DeleteFunc(slices.Clone(passages), func(p passage) bool { return p.took(0, len(stageNames)) < whole.P99 })
+	whole.InSlowest = stageOf("", slowest, 0, len(stageNames)).Mean
 	for i, name := range stageNames {
+		stage := stageOf(name, passages, i, i+1)
+		stage.InSlowest = stageOf("", slowest, i, i+1).Mean
 		// Reads have no commit, and writes no confirmation.
-		if stage := stageOf(name, passages, i, i+1); stage.Mean != 0 {
+		if stage.Mean != 0 {
 			stages = append(stages, stage)
 		}
 	}
-	return append(stages, stageOf("all of these", passages, 0, len(stageNames)))
+	return append(stages, whole)
+}
+
+// took returns the milliseconds between two moments.
+func (p passage) took(from, to int) float64 {
+	return report.Millis(time.Duration(p.moments[to] - p.moments[from]))
 }
 
 func stageOf(name string, passages []passage, from, to int) report.Stage {
-	took := func(p passage) float64 { return report.Millis(time.Duration(p.moments[to] - p.moments[from])) }
+	took := func(p passage) float64 { return p.took(from, to) }
 	slices.SortFunc(passages, func(a, b passage) int { return cmp.Compare(took(a), took(b)) })
 	stage, total, below := report.Stage{Name: name}, 0, 0
 	for _, p := range passages {

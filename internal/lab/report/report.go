@@ -106,6 +106,8 @@ type Stage struct {
 	Mean float64 `json:"mean_ms"`
 	P50  float64 `json:"p50_ms"`
 	P99  float64 `json:"p99_ms"`
+	// InSlowest is its mean over the hundredth of the requests whose whole way took longest.
+	InSlowest float64 `json:"in_slowest_ms"`
 }
 
 // Usage is how much of something the processes used. ByKind adds up to Total,

@@ -48,21 +48,32 @@ func (r *Report) Summary() []Row {
 }
 
 // stageRows ends with what the stages leave of the median wait.
-func (r *Report) stageRows(class string, stages []Stage, waits Percentiles) (rows []Row) {
+func (r *Report) stageRows(class string, stages []Stage, waits Percentiles) []Row {
 	if len(stages) == 0 {
 		return nil
 	}
-	for _, s := range stages {
-		rows = append(rows, Row{class + ": " + s.Name, fmt.Sprintf("mean %s, p50 %s, p99 %s", millis(s.Mean), millis(s.P50), millis(s.P99))})
-	}
 	rest := waits.P50 - r.SendLag.P50 - stages[len(stages)-1].P50
-	return append(rows, Row{class + ": client and gateway", "about " + millis(max(rest, 0))})
+	return append(StageRows(class, stages), Row{class + ": client and gateway", "about " + millis(max(rest, 0))})
+}
+
+// StageRows has a row for each stage of the reads or the writes.
+func StageRows(class string, stages []Stage) (rows []Row) {
+	for _, s := range stages {
+		figures := fmt.Sprintf("mean %s, p50 %s, p99 %s, in the slowest %s", millis(s.Mean), millis(s.P50), millis(s.P99), millis(s.InSlowest))
+		rows = append(rows, Row{class + ": " + s.Name, figures})
+	}
+	return rows
 }
 
 // WriteText writes the summary as two columns.
 func (r *Report) WriteText(w io.Writer) error {
+	return WriteRows(w, r.Summary())
+}
+
+// WriteRows writes two columns.
+func WriteRows(w io.Writer, rows []Row) error {
 	columns := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	for _, row := range r.Summary() {
+	for _, row := range rows {
 		fmt.Fprintf(columns, "%s\t%s\n", row.Label, row.Value)
 	}
 	return columns.Flush()

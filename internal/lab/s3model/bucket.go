@@ -39,6 +39,11 @@ func (m *machine) deleteBucket() Answer {
 	case m.occupied(op.Bucket + "/"):
 		return no(BucketNotEmpty, "the bucket has entries")
 	}
+	for _, u := range m.uploads {
+		if u.bucket == op.Bucket && (m.bucket.Vault || u.asked.owner != m.bucket.Owner) {
+			return no(BucketNotEmpty, "only its owner's uploads end with a bucket, and none with a vault")
+		}
+	}
 	m.removeTree(op.Bucket + "/")
 	m.buckets = without(m.buckets, op.Bucket)
 	for id, u := range m.uploads {

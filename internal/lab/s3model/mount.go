@@ -126,6 +126,8 @@ func (m *machine) rename() Answer {
 		return no(ENOENT, "the source is missing")
 	case from == to:
 		return Answer{}
+	case strings.HasPrefix(from, to+"/"):
+		return no(ENOTEMPTY, "a file is renamed onto a directory above it")
 	case !m.bucket.mayWrite(m.op.User):
 		return no(EACCES, "the caller may not rename here")
 	case m.hasDir(to + "/"):

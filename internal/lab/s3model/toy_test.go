@@ -310,6 +310,11 @@ func (r request) onBucket() Answer {
 	case r.Kind == DeleteBucket && len(r.top.kids) > 0:
 		return refuse(BucketNotEmpty)
 	case r.Kind == DeleteBucket:
+		for _, u := range r.top.uploads {
+			if b.Vault || u.file.owner != b.Owner {
+				return refuse(BucketNotEmpty)
+			}
+		}
 		unlink(r.top)
 	case !b.Lock, b.Vault && (b.Mode != r.Mode || b.Days != r.Days):
 		return refuse(InvalidBucketState)
@@ -794,6 +799,8 @@ func (r request) move() Code {
 		return ENOENT
 	case n == target:
 		return OK
+	case strings.HasPrefix(r.From.Key, r.Key+"/"):
+		return ENOTEMPTY
 	case !r.b.mayWrite(r.User):
 		return EACCES
 	case target != nil && target.kids != nil:

@@ -30,6 +30,7 @@ type machine struct {
 	nodes  []*site
 	// clockStep is how far ahead of the true time its warden reads the time of day.
 	clockStep time.Duration
+	uplink    uplink
 }
 
 // site is a node's place in the cell, which outlasts its instances.

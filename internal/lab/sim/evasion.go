@@ -14,6 +14,10 @@ const (
 	// evasionLasts leaves a liar time to win its seat back.
 	evasionLasts  = 12 * time.Second
 	slowRoundTime = 30 * time.Second
+	// hidingLimit is how long a liar may keep its seat after the first expiry whose timer it has hidden.
+	// That is at least reportedAhead into the evasion, since it may have reported an earlier one beforehand.
+	hidingLimit   = 3 * time.Second
+	reportedAhead = 100 * time.Millisecond
 )
 
 // RunEvasions tries a healthy cell with one of fault.Evasions, or with a round that is slow
@@ -64,6 +68,7 @@ func (s *storm) tryEvasion(evasion fault.Evasion) {
 	began := s.now
 	s.ends = began + evasionLasts
 	s.takeUp(evasion, evasionLasts)
+	wasDue := false
 	for s.broken == nil && s.now+time.Second < s.ends {
 		confirmed := s.oracle.confirmed
 		s.runUntil(s.now + time.Second)
@@ -71,11 +76,27 @@ func (s *storm) tryEvasion(evasion fault.Evasion) {
 			s.violate(Serves, "no write was confirmed for a second, while %s %s\nThe last view: %v", liar, evasion.Name, s.oracle.view)
 		}
 		holds := slices.ContainsFunc(s.oracle.view.Seats[:wire.SeatCount], func(seat *wire.Seat) bool { return seat.Variant == liar })
-		if replaceable && s.now-began >= restoreLimit && (holds || s.oracle.view.Voting < wire.SeatCount) {
+		isDue := s.mustHaveLost(evasion, began)
+		wasDue = wasDue || isDue
+		if replaceable && isDue && (holds || s.oracle.view.Voting < wire.SeatCount) {
 			s.violate(Restored, "%s %s, and %v later three others do not vote\nThe last view: %v", liar, evasion.Name, s.now-began, s.oracle.view)
 		}
 	}
+	if s.broken == nil && replaceable && !wasDue {
+		s.violate(Restored, "%s %s, and its time was never up, so nothing was checked", liar, evasion.Name)
+	}
 	s.runUntil(s.ends)
+}
+
+// mustHaveLost reports whether a liar's time is up. One that only hides timers does as an honest executor does until one runs out.
+func (s *storm) mustHaveLost(evasion fault.Evasion, began time.Duration) bool {
+	if s.now-began < restoreLimit {
+		return false
+	}
+	hides := slices.ContainsFunc(evasion.Settings, func(setting fault.Setting) bool { return setting.Kind == fault.HideTimers })
+	return !hides || slices.ContainsFunc(s.oracle.expiredAt, func(at time.Duration) bool {
+		return began+reportedAhead <= at && at+hidingLimit <= s.now
+	})
 }
 
 // trySlowRound excuses nobody, so the oracle allows no ejection.

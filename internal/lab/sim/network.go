@@ -27,6 +27,24 @@ type network struct {
 type path struct {
 	cuts int
 	lag  time.Duration
+	// share is what its connection gets of the wires.
+	share uplink
+}
+
+// uplink is a machine's way out. All that its nodes send to other machines waits in one queue.
+type uplink struct {
+	// bytesPerSecond is 0 if it has no limit.
+	bytesPerSecond int
+	freeAt         time.Duration
+}
+
+// carry returns how long a message takes to leave.
+func (u *uplink) carry(now time.Duration, m *wire.Message) time.Duration {
+	if u.bytesPerSecond == 0 {
+		return 0
+	}
+	u.freeAt = max(u.freeAt, now) + time.Duration(proto.Size(m))*time.Second/time.Duration(u.bytesPerSecond)
+	return u.freeAt - now
 }
 
 func (n *network) path(from, to *site) *path { return &n.paths[from.index][to.index] }
@@ -154,7 +172,10 @@ func (e *end) expect(f frame) {
 	if e.closed || e.owner.dead {
 		return
 	}
-	f.at = w.now + w.about(w.pace.message) + e.inward().lag
+	f.at = w.now + w.about(w.pace.message) + e.inward().lag + e.inward().share.carry(w.now, f.message)
+	if from := e.far.owner.site.machine; from != e.owner.site.machine {
+		f.at += from.uplink.carry(w.now, f.message)
+	}
 	if n := len(e.arriving); n > 0 {
 		f.at = max(f.at, e.arriving[n-1].at)
 	}

@@ -37,6 +37,8 @@ type oracle struct {
 	// confirmed is the last round with a write that a client has been answered.
 	confirmed       uint64
 	leaseTimeRoseAt time.Duration
+	// expiredAt has the time at which each session or lease ran out, ascending.
+	expiredAt []time.Duration
 	// lastWriteSentAt is the latest time at which a write that has been ordered was sent.
 	lastWriteSentAt time.Duration
 
@@ -300,6 +302,7 @@ func (o *oracle) expired(timer, round uint64) {
 		o.w.violate(Timely, "round %d ends session or lease %d, %v before its holder's time is up", round, timer, term-o.w.now)
 	}
 	delete(o.terms, timer)
+	o.expiredAt = append(o.expiredAt, o.w.now)
 	o.w.count("expiries")
 }
 

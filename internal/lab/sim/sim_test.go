@@ -3,12 +3,10 @@ package sim
 import (
 	"bytes"
 	"context"
-	"errors"
 	"flag"
 	"regexp"
 	"runtime"
 	"runtime/debug"
-	"strings"
 	"testing"
 )
 
@@ -26,14 +24,6 @@ func TestMachineSeeds(t *testing.T) { sweep(t, RunMachines) }
 
 func TestEvasionSeeds(t *testing.T) { sweep(t, RunEvasions) }
 
-// lingeringLiar is the seed of RunEvasions that shows the known issue EV1.
-const lingeringLiar = 23
-
-func showsEV1(err error) bool {
-	v, is := errors.AsType[*Violation](err)
-	return is && v.Seed == lingeringLiar && v.Rule == Restored && strings.Contains(v.Detail, "breaks links, hiding its timers")
-}
-
 func sweep(t *testing.T, run Runner) {
 	defer debug.SetGCPercent(debug.SetGCPercent(400))
 	count := *seeds
@@ -45,9 +35,7 @@ func sweep(t *testing.T, run Runner) {
 	var total Result
 	Sweep(ctx, run, 1, count, func(result Result, err error) {
 		total.Add(result)
-		if showsEV1(err) {
-			t.Logf("seed %d fails as expected, by the known issue EV1", lingeringLiar)
-		} else if err != nil {
+		if err != nil {
 			t.Error(err)
 			if *firstOnly && regexp.MustCompile(`broke "(`+*awaited+`)`).MatchString(err.Error()) {
 				stop()

@@ -36,6 +36,35 @@ func TestThreeVoteSoonThoughEverySuccessorIsTooColdForTheLoad(t *testing.T) {
 	})
 }
 
+// The successor falls behind, and so gets a rival. That stays cold for longer, but no vote depends on it.
+func TestAColdSuccessorsColderRivalIsNotWaitedFor(t *testing.T) {
+	const longest = 470 * time.Millisecond // to wait for the rival too takes over 550
+	const offered, coldWrite, span = 8000, 700 * time.Microsecond, 5 * time.Second
+	stage(t, func(c cast) {
+		inReserve := func(e *site) bool {
+			return !slices.ContainsFunc(c.seats, func(s *site) bool { return s.Variant == e.Variant })
+		}
+		if !slices.ContainsFunc(c.standbys, inReserve) {
+			return
+		}
+		load := c.offer("load", offered, span+time.Second)
+		c.runUntil(c.now + time.Second)
+		for _, e := range c.standbys {
+			coldFor := span
+			if inReserve(e) {
+				coldFor = 1500 * time.Millisecond
+			}
+			c.set(fault.Setting{Kind: fault.SlowWrites, Span: coldWrite}, coldFor, e)
+		}
+		c.keepDown(span, c.seats[0])
+		c.runUntil(c.now + span)
+		if load.refused > 0 || load.longestWait > longest || c.oracle.view.Voting < wire.SeatCount {
+			c.violate(Serves, "%d requests were refused, one waited %v, and %d seats vote", load.refused, load.longestWait, c.oracle.view.Voting)
+		}
+		c.runUntil(c.now + 3*time.Second)
+	})
+}
+
 func TestAKilledHolderOfABusyCellRestartsOnlyAfterItsSuccessorsSecond(t *testing.T) {
 	const offered, span = 8000, 6 * time.Second
 	stage(t, func(c cast) {

@@ -3,11 +3,9 @@ package backup
 import (
 	"cmp"
 	"context"
-	"io"
 	"maps"
 	"slices"
 
-	"ledgerline/internal/core/backup/format"
 	"ledgerline/internal/tools/backup/spill"
 	"ledgerline/meta"
 )
@@ -168,35 +166,28 @@ func (j Job) Survey(ctx context.Context, cell Live) ([]Account, error) {
 	return accounts.wrong(ctx)
 }
 
-// corrections has the true records of a backup's wrong accounts, by keyInCell.
-type corrections map[string][]byte
+// corrections has the true records of a cell's wrong accounts, by number.
+type corrections map[uint64][]byte
 
-// correctAccounts reads the whole backup. It counts every cell, since a backup does not say whether the migration to rules 6 had ended (spec/SPEC.md §19).
-func (j Job) correctAccounts(ctx context.Context, file *io.SectionReader) (corrections, error) {
+// correctAccounts reads a whole section. Every cell is counted, since a backup does not say whether the migration to rules 6 had ended (spec/SPEC.md §19).
+func (j Job) correctAccounts(ctx context.Context, s *section) (corrections, error) {
 	found := corrections{}
 	a := newAccountant(j.Scratch)
-	defer func() { a.close() }()
-	index := -1
-	_, err := j.readCells(ctx, file, "counting", func(format.Cell) (destination, error) {
-		a.close()
-		a = newAccountant(j.Scratch)
-		index++
-		return destination{report: new(Report), put: a.add, end: func() error {
-			wrong, err := a.wrong(ctx)
-			for _, c := range wrong {
-				key := keyInCell(index, numberedKey(accountTable, c.Account))
-				found[string(key)] = encoder{}.int(int64(c.TrueFiles)).int(int64(c.TrueBytes)).uint(c.FileLimit, c.ByteLimit)
-			}
-			return err
-		}}, nil
-	})
+	defer a.close()
+	err := j.readSection(ctx, s, "counting", destination{report: new(Report), put: a.add, end: func() error {
+		wrong, err := a.wrong(ctx)
+		for _, c := range wrong {
+			found[c.Account] = encoder{}.int(int64(c.TrueFiles)).int(int64(c.TrueBytes)).uint(c.FileLimit, c.ByteLimit)
+		}
+		return err
+	}})
 	return found, err
 }
 
-func (c corrections) before(cell int, to destination) destination {
+func (c corrections) before(to destination) destination {
 	put := func(key, value []byte) error {
-		if key[0] == accountTable && c[string(keyInCell(cell, key))] != nil {
-			value = c[string(keyInCell(cell, key))]
+		if key[0] == accountTable && c[keyNumber(key)] != nil {
+			value = c[keyNumber(key)]
 		}
 		return to.put(key, value)
 	}

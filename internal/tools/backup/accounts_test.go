@@ -110,8 +110,12 @@ func TestAnImportCorrectsABackupThatWasTakenDuringTheMigration(t *testing.T) {
 	s, key := madeBy(t, filledVolume...), keyOf(accountTable, 2, "")
 	want := s[key]
 	s[key] = string(encoder{}.int(5).int(0).uint(0, 5000))
-	found, err := testJob(t).correctAccounts(t.Context(), fileUnder(meta.Rules6, []state{s}))
-	if got := found[string(keyInCell(0, []byte(key)))]; err != nil || string(got) != want {
+	sections, _, err := testJob(t).sections(t.Context(), fileUnder(meta.Rules6, []state{s}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	found, err := testJob(t).correctAccounts(t.Context(), sections[0])
+	if got := found[2]; err != nil || string(got) != want {
 		t.Errorf("the correction is % x (%v); want % x", got, err, want)
 	}
 }

@@ -5,13 +5,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
-	"iter"
 	"slices"
 	"time"
 
-	"ledgerline/internal/core/backup/format"
-	"ledgerline/internal/core/record"
 	"ledgerline/internal/tools/backup/spill"
 	"ledgerline/meta"
 )
@@ -45,18 +41,14 @@ func claimOf(n *node, now time.Time) (c claim) {
 	return c
 }
 
-// anchors are the changes of nodes that an import makes for that.
+// anchors are the changes of nodes that an import makes for that in one cell.
 type anchors struct {
 	// edits has those of each node under its editKey and a serial.
 	edits *spill.Sorter
-	// atTop has the edits of the root's entries by inode, as clients number it, since the mender may rename those.
+	// atTop has the edits of the root's entries by inode, since the mender may rename those.
 	atTop map[uint64]edit
-
-	pull    func() (record.Change, bool)
-	stop    func()
-	next    record.Change
-	more    bool
-	failure error
+	// sorted gives the edits once all have been made.
+	sorted *puller
 }
 
 type edit struct {
@@ -68,36 +60,22 @@ func (e edit) plus(other edit) edit {
 	return edit{e.claim.plus(other.claim), cmp.Or(e.pinned, other.pinned)}
 }
 
-// newAnchors reads the whole backup.
-func (j Job) newAnchors(ctx context.Context, file *io.SectionReader, imported time.Time) (*anchors, error) {
+// newAnchors reads a whole section.
+func (j Job) newAnchors(ctx context.Context, s *section, imported time.Time) (*anchors, error) {
 	a := &anchors{edits: j.Scratch.Sorter(), atTop: map[uint64]edit{}}
-	var p *anchorPlan
-	defer func() { p.close() }()
-	cells := 0
-	_, err := j.readCells(ctx, file, "reading", func(format.Cell) (destination, error) {
-		p.close()
-		p = newAnchorPlan(j.Scratch, a, cells, imported)
-		cells++
-		return destination{report: new(Report), put: p.add, end: func() error { return p.finish(ctx) }}, nil
-	})
+	p := newAnchorPlan(j.Scratch, a, imported)
+	defer p.close()
+	err := j.readSection(ctx, s, "reading", destination{report: new(Report), put: p.add, end: func() error { return p.finish(ctx) }})
 	if err != nil {
 		a.edits.Close()
 		return nil, err
 	}
-	a.pull, a.stop = iter.Pull(func(yield func(record.Change) bool) {
-		a.failure = a.edits.Each(func(c record.Change) error {
-			if !yield(c) {
-				return errUnwanted
-			}
-			return nil
-		})
-	})
-	a.next, a.more = a.pull()
+	a.sorted = newPuller(a.edits)
 	return a, nil
 }
 
 func (a *anchors) close() {
-	a.stop()
+	a.sorted.stop()
 	a.edits.Close()
 }
 
@@ -106,26 +84,26 @@ func isAtTop(key []byte) bool {
 }
 
 // editKey sorts as the records' keys do, since no name holds a zero byte.
-func editKey(cell int, key []byte) encoder { return encoder(keyInCell(cell, key)).byte(0) }
+func editKey(key []byte) encoder { return encoder(slices.Clip(key)).byte(0) }
 
-// before returns the destination of a cell's records, which passes them on with their anchors. Cells must come in order.
-func (a *anchors) before(cell int, to destination) destination {
+// before returns the destination of the cell's records, which passes them on with their anchors.
+func (a *anchors) before(to destination) destination {
 	put := func(key, value []byte) error {
 		if key[0] != directoryTable && key[0] != entryTable && key[0] != sharedTable || isStub(value) {
 			return to.put(key, value)
 		}
 		var e edit
 		if isAtTop(key) {
-			e = a.atTop[meta.InCell(cell, decodeNode(value).Inode)]
+			e = a.atTop[decodeNode(value).Inode]
 		}
-		for prefix := editKey(cell, key); a.more && bytes.HasPrefix(a.next.Key, prefix); a.next, a.more = a.pull() {
-			d := &decoder{left: a.next.Value}
+		for prefix := editKey(key); a.sorted.more && bytes.HasPrefix(a.sorted.next.Key, prefix); a.sorted.pass() {
+			d := &decoder{left: a.sorted.next.Value}
 			e = e.plus(edit{d.claim(), pinned{d.uint(), d.uint()}})
 		}
 		if e != (edit{}) {
 			value = e.apply(decodeNode(value))
 		}
-		return errors.Join(a.failure, to.put(key, value))
+		return errors.Join(a.sorted.failure, to.put(key, value))
 	}
 	return destination{report: to.report, put: put, end: to.end}
 }
@@ -145,7 +123,6 @@ type anchorPlan struct {
 	*anchors
 	rowWriter
 	scratch spill.Scratch
-	cell    int
 	now     time.Time
 	locks   uint64
 
@@ -162,17 +139,14 @@ type anchorPlan struct {
 	keys *spill.Sorter
 }
 
-func newAnchorPlan(s spill.Scratch, a *anchors, cell int, now time.Time) *anchorPlan {
+func newAnchorPlan(s spill.Scratch, a *anchors, now time.Time) *anchorPlan {
 	return &anchorPlan{
-		anchors: a, scratch: s, cell: cell, now: now,
+		anchors: a, scratch: s, now: now,
 		ancestry: newAncestry(s), shared: s.Sorter(), claims: s.Sorter(), locked: s.Sorter(), sums: s.Sorter(), keys: s.Sorter(),
 	}
 }
 
 func (p *anchorPlan) close() {
-	if p == nil {
-		return
-	}
 	p.ancestry.close()
 	for _, s := range []*spill.Sorter{p.shared, p.claims, p.locked, p.sums, p.keys} {
 		s.Close()
@@ -354,10 +328,9 @@ func (p *anchorPlan) editDirectories(ctx context.Context) error {
 
 func (p *anchorPlan) edit(inode uint64, key []byte, e edit) {
 	if isAtTop(key) {
-		number := meta.InCell(p.cell, inode)
-		p.atTop[number] = p.atTop[number].plus(e)
+		p.atTop[inode] = p.atTop[inode].plus(e)
 		return
 	}
 	p.serial++
-	_ = p.edits.Put(editKey(p.cell, key).be64(p.serial), encoder{}.claim(e.claim).uint(e.pinned.first, e.pinned.last))
+	_ = p.edits.Put(editKey(key).be64(p.serial), encoder{}.claim(e.claim).uint(e.pinned.first, e.pinned.last))
 }

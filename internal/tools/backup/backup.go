@@ -19,8 +19,10 @@ const (
 	eventTable     = 'c'
 	directoryTable = 'd'
 	entryTable     = 'e'
+	pageTable      = 'f'
 	globalsTable   = 'g'
 	handleTable    = 'h'
+	auditTable     = 'i'
 	jobTable       = 'j'
 	sharedTable    = 'n'
 	orphanTable    = 'o'
@@ -40,7 +42,7 @@ const (
 // Job is what the package's operations have in common.
 type Job struct {
 	Scratch spill.Scratch
-	// BytesPerSecond bounds the ranges that are read from a live cell.
+	// BytesPerSecond bounds the ranges that are read from each live cell.
 	BytesPerSecond int
 	// Progress is called often, and by one goroutine at a time.
 	Progress func(Progress)
@@ -49,7 +51,7 @@ type Job struct {
 // Progress is how far one stage of a job has come.
 type Progress struct {
 	Cell string `json:"cell,omitempty"`
-	// Stage is copying, writing, reading, checking or seeding.
+	// Stage is copying, writing, marking, verifying, reading, checking, counting or seeding.
 	Stage   string `json:"stage"`
 	Records uint64 `json:"records"`
 	// Share is an estimate from 0 to 1.

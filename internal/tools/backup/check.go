@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"io"
 
-	"ledgerline/internal/core/backup/format"
-	"ledgerline/internal/core/record"
 	"ledgerline/meta"
 )
 
@@ -106,14 +104,15 @@ type Lost func(name string, inode uint64) (bool, error)
 // CheckLive checks the tree of each running cell, as of one checkpoint. Those are of
 // different moments, so an entry that seems to have no way to it is a problem only if lost says so.
 func (j Job) CheckLive(ctx context.Context, cells []Live, lost Lost) (reports []Report, err error) {
-	r := j.newRoots()
+	r := j.newRoots(len(cells))
 	defer r.close()
-	for _, cell := range cells {
-		report, err := j.checkLiveCell(ctx, cell, r.before)
-		if err != nil {
-			return nil, err
-		}
-		reports = append(reports, report)
+	reports = make([]Report, len(cells))
+	err = j.sideBySide(ctx, len(cells), func(ctx context.Context, j Job, i int) (err error) {
+		reports[i], err = j.checkLiveCell(ctx, cells[i], func(put visitor) visitor { return r.before(i, put) })
+		return err
+	})
+	if err != nil {
+		return nil, err
 	}
 	return reports, r.eachTangle(ctx, func(t tangle) error {
 		for _, e := range t.entries {
@@ -152,22 +151,20 @@ func (j Job) checkLiveCell(ctx context.Context, cell Live, before func(visitor) 
 
 // CheckFile checks every checksum and every tree of a backup, and returns its SHA-256.
 func (j Job) CheckFile(ctx context.Context, file *io.SectionReader) (reports []Report, digest string, err error) {
-	r := j.newRoots()
+	sections, digest, err := j.sections(ctx, file)
+	if err != nil {
+		return nil, "", err
+	}
+	r := j.newRoots(len(sections))
 	defer r.close()
-	var t *tree
-	defer func() {
-		if t != nil {
-			t.close()
-		}
-	}()
-	digest, err = j.readCells(ctx, file, "reading", func(cell format.Cell) (destination, error) {
-		t = j.newTree(cell)
-		return destination{report: &t.Report, put: r.before(t.add), end: func() error {
-			defer t.close()
-			report, err := t.check(ctx)
-			reports = append(reports, report)
+	reports = make([]Report, len(sections))
+	err = j.sideBySide(ctx, len(sections), func(ctx context.Context, j Job, i int) error {
+		t := j.newTree(sections[i].Cell)
+		defer t.close()
+		return j.readSection(ctx, sections[i], "reading", destination{report: &t.Report, put: r.before(i, t.add), end: func() (err error) {
+			reports[i], err = t.check(ctx)
 			return err
-		}}, nil
+		}})
 	})
 	if err != nil {
 		return nil, "", err
@@ -180,76 +177,5 @@ func (j Job) CheckFile(ctx context.Context, file *io.SectionReader) (reports []R
 			}
 		}
 		return nil
-	})
-}
-
-// destination takes the records of one cell, in order.
-type destination struct {
-	// report is told of a conversion, and of the damage that it meets.
-	report *Report
-	put    func(key, value []byte) error
-	end    func() error
-}
-
-// readCells gives each cell of a backup to the destination that begin returns for it.
-// A cell of the first specification is converted on the way, so no destination ever sees one.
-func (j Job) readCells(ctx context.Context, file *io.SectionReader, stage string, begin func(format.Cell) (destination, error)) (digest string, err error) {
-	var current *format.Cell
-	var old *converter
-	to := destination{end: func() error { return nil }}
-	defer func() {
-		if old != nil {
-			old.close()
-		}
-	}()
-	next := func(cell format.Cell) (err error) {
-		err = to.end()
-		if err != nil {
-			return err
-		}
-		isOld := cell.Rules < meta.Rules4
-		cell.Rules = max(cell.Rules, meta.Rules4)
-		to, err = begin(cell)
-		if err == nil && isOld {
-			old = j.newConverter(to.report)
-			to = old.before(ctx, to)
-		}
-		return err
-	}
-	digest, err = j.read(ctx, file, stage, func(cell *format.Cell, records record.Batch) error {
-		if cell != current {
-			current = cell
-			err := next(*cell)
-			if err != nil {
-				return err
-			}
-		}
-		for c := range records.All() {
-			err := to.put(c.Key, c.Value)
-			if err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	if err != nil {
-		return "", err
-	}
-	return digest, to.end()
-}
-
-// read is format.Read from the file's start, with progress.
-func (j Job) read(ctx context.Context, file *io.SectionReader, stage string, visit func(*format.Cell, record.Batch) error) (digest string, err error) {
-	var count, bytes uint64
-	return format.Read(io.NewSectionReader(file, 0, file.Size()), func(cell *format.Cell, records record.Batch) error {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		for range records.All() {
-			count++
-		}
-		bytes += uint64(len(records))
-		j.Progress(Progress{Cell: cell.Name, Stage: stage, Records: count, Share: float64(bytes) / float64(file.Size())})
-		return visit(cell, records)
 	})
 }

@@ -11,7 +11,7 @@ import (
 
 // Contents visits every file with a locator in a backup that Export has written, and those that its trash can still bring back.
 func (j Job) Contents(ctx context.Context, file *io.SectionReader, visit func(*meta.Attr)) error {
-	_, err := j.read(ctx, file, "marking", func(cell *format.Cell, records record.Batch) error {
+	_, err := j.read(ctx, file, "marking", func(cell *format.Cell, records record.Batch, _ int64) error {
 		for c := range records.All() {
 			if c.Key[0] == trashTable && keyNumber(c.Key) > cell.LeaseMillis {
 				visitContents((&decoder{left: c.Value}).trashed().node, visit)

@@ -6,14 +6,12 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
-	"iter"
 	"maps"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
-	"ledgerline/internal/core/backup/format"
 	"ledgerline/internal/core/forward"
 	"ledgerline/internal/core/numbering"
 	"ledgerline/internal/core/record"
@@ -54,57 +52,48 @@ func (t tangle) restoredName(e *top, digest string) string {
 type mender struct {
 	digest   string
 	imported time.Time
-	// changes have their cell's index before their key.
-	changes *spill.Sorter
+	// changes are by cell.
+	changes []*spill.Sorter
 	// bases has each cell's after its leap, and made counts the forwards that are numbered from there.
 	bases, made []uint64
 	// pinned has the parent of each directory that is or may be above a vault, and vaulted those that are. The numbers are as clients see them.
 	pinned  map[uint64]uint64
 	vaulted map[uint64]bool
-
-	// pull gives the changes in order. If more is set, next is the first that has not been applied.
-	pull    func() (record.Change, bool)
-	stop    func()
-	next    record.Change
-	more    bool
-	failure error
+	noting  sync.Mutex
 }
 
 // newMender reads the whole backup, unless it has only one cell.
-func (j Job) newMender(ctx context.Context, file *io.SectionReader, digest string, imported time.Time, cells int) (m *mender, err error) {
-	m = &mender{digest: digest, imported: imported, changes: j.Scratch.Sorter()}
-	m.bases, m.made = make([]uint64, cells), make([]uint64, cells)
+func (j Job) newMender(ctx context.Context, sections []*section, digest string, imported time.Time) (m *mender, err error) {
+	m = &mender{digest: digest, imported: imported}
+	for range sections {
+		m.changes = append(m.changes, j.Scratch.Sorter())
+	}
+	m.bases, m.made = make([]uint64, len(sections)), make([]uint64, len(sections))
 	m.pinned, m.vaulted = map[uint64]uint64{}, map[uint64]bool{}
-	if cells > 1 {
-		err = j.planMends(ctx, file, m)
+	if len(sections) > 1 {
+		err = j.planMends(ctx, sections, m)
 	}
 	if err != nil {
-		m.changes.Close()
+		m.close()
 		return nil, err
 	}
-	m.pull, m.stop = iter.Pull(m.all)
-	m.next, m.more = m.pull()
 	return m, nil
 }
 
-func (j Job) planMends(ctx context.Context, file *io.SectionReader, m *mender) error {
-	r := j.newRoots()
+func (j Job) planMends(ctx context.Context, sections []*section, m *mender) error {
+	r := j.newRoots(len(sections))
 	defer r.close()
-	_, err := j.readCells(ctx, file, "reading", func(cell format.Cell) (destination, error) {
-		index := r.cells
-		if index >= len(m.bases) {
-			return destination{}, errChanged
-		}
-		put := r.before(func(key, value []byte) error {
+	err := j.sideBySide(ctx, len(sections), func(ctx context.Context, j Job, cell int) error {
+		put := r.before(cell, func(key, value []byte) error {
 			switch key[0] {
 			case globalsTable:
-				m.bases[index] = (&decoder{left: numbering.Leap(value, cell.Taken, m.imported)}).uint()
+				m.bases[cell] = (&decoder{left: numbering.Leap(value, sections[cell].Taken, m.imported)}).uint()
 			case directoryTable:
-				m.noteDirectory(index, keyNumber(key), decodeNode(value))
+				m.noteDirectory(cell, keyNumber(key), decodeNode(value))
 			}
 			return nil
 		})
-		return destination{report: new(Report), put: put, end: func() error { return nil }}, nil
+		return j.readSection(ctx, sections[cell], "reading", destination{report: new(Report), put: put, end: func() error { return nil }})
 	})
 	if err != nil {
 		return err
@@ -132,6 +121,8 @@ func (m *mender) noteDirectory(cell int, parent uint64, n node) {
 	if n.Inode == meta.Root || !n.isVault && n.pins == 0 {
 		return
 	}
+	m.noting.Lock()
+	defer m.noting.Unlock()
 	number := meta.InCell(cell, n.Inode)
 	m.pinned[number] = meta.InCell(cell, parent)
 	if n.isVault {
@@ -140,8 +131,9 @@ func (m *mender) noteDirectory(cell int, parent uint64, n node) {
 }
 
 func (m *mender) close() {
-	m.stop()
-	m.changes.Close()
+	for _, changes := range m.changes {
+		changes.Close()
+	}
 }
 
 func (m *mender) renameRivals(t tangle) {
@@ -208,14 +200,12 @@ func retainedForGood(n node) node {
 
 // put leaves a failure to the sorter, which keeps it for Each. So does remove.
 func (m *mender) put(cell int, key, value []byte) {
-	_ = m.changes.Put(keyInCell(cell, key), value)
+	_ = m.changes[cell].Put(key, value)
 }
 
 func (m *mender) remove(cell int, key []byte) {
-	_ = m.changes.Add(record.Change{Key: keyInCell(cell, key), Deleted: true})
+	_ = m.changes[cell].Add(record.Change{Key: key, Deleted: true})
 }
-
-func keyInCell(cell int, key []byte) []byte { return append(encoder{}.be64(uint64(cell)), key...) }
 
 func inRoot(name string) meta.Place { return meta.Place{Directory: meta.Root, Name: name} }
 
@@ -272,32 +262,21 @@ func (m *mender) addForward(cell int, name string, n node) {
 	m.put(cell, numberedKey(backlinkTable, n.Inode).place(inRoot(name)), nil)
 }
 
-var errUnwanted = errors.New("no more changes are wanted")
-
-func (m *mender) all(yield func(record.Change) bool) {
-	m.failure = m.changes.Each(func(c record.Change) error {
-		if !yield(c) {
-			return errUnwanted
-		}
-		return nil
-	})
-}
-
-// before returns the destination of a cell's records, which passes the mended ones on. Cells must come in order.
-func (m *mender) before(cell int, to destination) destination {
-	// passThrough applies the changes up to a key, and reports whether one was of that very key.
+// before returns the destination of a cell's records, which passes the mended ones on. It takes that cell's changes.
+func (m *mender) before(cell int, changes *puller, to destination) destination {
+	// passThrough applies the changes up to a key, or all with nil, and reports whether one was of that very key.
 	passThrough := func(last []byte) (replaced bool, err error) {
-		for err == nil && m.more && bytes.Compare(m.next.Key, last) <= 0 {
-			replaced = bytes.Equal(m.next.Key, last)
-			if !m.next.Deleted {
-				err = to.put(m.next.Key[len(keyInCell(cell, nil)):], m.next.Value)
+		for err == nil && changes.more && (last == nil || bytes.Compare(changes.next.Key, last) <= 0) {
+			replaced = bytes.Equal(changes.next.Key, last)
+			if !changes.next.Deleted {
+				err = to.put(changes.next.Key, changes.next.Value)
 			}
-			m.next, m.more = m.pull()
+			changes.pass()
 		}
-		return replaced, errors.Join(err, m.failure)
+		return replaced, errors.Join(err, changes.failure)
 	}
 	put := func(key, value []byte) error {
-		replaced, err := passThrough(keyInCell(cell, key))
+		replaced, err := passThrough(key)
 		if replaced || err != nil {
 			return err
 		}
@@ -307,7 +286,7 @@ func (m *mender) before(cell int, to destination) destination {
 		return to.put(key, value)
 	}
 	end := func() error {
-		_, err := passThrough(keyInCell(cell+1, nil))
+		_, err := passThrough(nil)
 		if err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 
 	"ledgerline/internal/core/forward"
 	"ledgerline/internal/core/record"
@@ -19,6 +20,7 @@ import (
 type roots struct {
 	// byName has a key for each entry: its name, a zero and its cell. The value is its table and its record.
 	byName *spill.Sorter
+	noting sync.Mutex
 	cells  int
 }
 
@@ -43,17 +45,17 @@ type tangle struct {
 	byCell map[int]*top
 }
 
-func (j Job) newRoots() *roots { return &roots{byName: j.Scratch.Sorter()} }
+func (j Job) newRoots(cells int) *roots { return &roots{byName: j.Scratch.Sorter(), cells: cells} }
 
 func (r *roots) close() { r.byName.Close() }
 
-// before returns a function for the next cell's records, which passes them on.
-func (r *roots) before(put func(key, value []byte) error) func(key, value []byte) error {
-	cell := uint64(r.cells)
-	r.cells++
+// before returns a function for a cell's records, which passes them on. Several cells may come at once.
+func (r *roots) before(cell int, put visitor) visitor {
 	note := func(name string, table byte, value []byte) {
+		r.noting.Lock()
+		defer r.noting.Unlock()
 		// The sorter keeps a failure for Each, and of two values for one key the later.
-		_ = r.byName.Put(encoder(name).byte(0).be64(cell), slices.Concat([]byte{table}, value))
+		_ = r.byName.Put(encoder(name).byte(0).be64(uint64(cell)), slices.Concat([]byte{table}, value))
 	}
 	// A forward that was ever linked is a stub, and its inode comes later.
 	stubs := map[uint64][]string{}
@@ -76,7 +78,7 @@ func (r *roots) before(put func(key, value []byte) error) func(key, value []byte
 	}
 }
 
-// eachTangle follows the last cell's records.
+// eachTangle follows the records of all cells.
 func (r *roots) eachTangle(ctx context.Context, visit func(tangle) error) error {
 	return r.eachName(ctx, func(t tangle, sound bool) error {
 		if sound {

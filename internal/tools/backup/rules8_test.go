@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"crypto/sha256"
+	"maps"
 	"strings"
 	"testing"
 
@@ -34,5 +36,28 @@ func TestAnImportKeepsWhatRules8Record(t *testing.T) {
 	cell.alter(deposit, func(n *node) { n.opened = 1 })
 	if cell.check(t).Problems == 0 {
 		t.Error("a file with the part opened passes")
+	}
+}
+
+func TestAnImportKeepsTheAuditLog(t *testing.T) {
+	cell := soundState()
+	head := sha256.Sum256([]byte("page"))
+	records := state{
+		string(numberedKey(pageTable, 5)): "page",
+		string(rune(auditTable)):          string(encoder{byte(meta.AuditOpens)}.uint(100, 5, 6).int(0).rest(string(head[:]))),
+	}
+	maps.Copy(cell, records)
+	if report := cell.check(t); report.Problems > 0 {
+		t.Fatal(strings.Join(report.Listed, "\n"))
+	}
+	_, restored := importOf(t, testJob(t), []state{cell})
+	for key, value := range records {
+		if restored[0][key] != value || !isCopied(key[0]) {
+			t.Errorf("the record %q becomes %q", key, restored[0][key])
+		}
+	}
+	cell[string(numberedKey(pageTable, 5))] = "another"
+	if cell.check(t).Problems == 0 {
+		t.Error("a page that does not give the head passes")
 	}
 }

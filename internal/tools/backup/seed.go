@@ -14,7 +14,7 @@ import (
 	"ledgerline/meta"
 )
 
-// SeedDraft is a seed's name until the whole backup has proved to be the right one.
+// SeedDraft is a seed's name until those of all cells are whole.
 const SeedDraft = checkpoint.SeedFile + ".partial"
 
 var errChanged = errors.New("it is not the backup that was checked when the cluster was made")
@@ -24,49 +24,57 @@ var errChanged = errors.New("it is not the backup that was checked when the clus
 // it was checked. Every executor gets a copy of its own, since it can alter that.
 // All machines must give the same time of import, since the seeds depend on it.
 func (j Job) Seed(ctx context.Context, file *io.SectionReader, digest string, imported time.Time, folders [][]string) error {
-	m, err := j.newMender(ctx, file, digest, imported, len(folders))
+	sections, found, err := j.sections(ctx, file)
+	if err != nil {
+		return err
+	}
+	if found != digest || len(sections) != len(folders) {
+		return errChanged
+	}
+	m, err := j.newMender(ctx, sections, digest, imported)
 	if err != nil {
 		return err
 	}
 	defer m.close()
-	a, err := j.newAnchors(ctx, file, imported)
-	if err != nil {
-		return err
-	}
-	defer a.close()
-	accounts, err := j.correctAccounts(ctx, file)
-	if err != nil {
-		return err
-	}
-	left := folders
-	s := new(seeds)
-	defer s.close()
-	found, err := j.readCells(ctx, file, "seeding", func(cell format.Cell) (destination, error) {
-		if len(left) == 0 {
-			return destination{}, errChanged
-		}
-		// The pins and the slots are of rules 6, so a program without those must refuse the seed.
-		cell.Rules = max(cell.Rules, meta.Rules6)
-		err := s.begin(cell, left[0])
-		if err != nil {
-			return destination{}, err
-		}
-		// The digest shows that the trees have been checked, so nobody reads this report.
-		index := len(folders) - len(left)
-		to := m.before(index, a.before(index, destination{report: new(Report), put: s.Put, end: s.finish}))
-		left = left[1:]
-		return leapBefore(accounts.before(index, to), cell.Taken, imported), nil
+	err = j.sideBySide(ctx, len(sections), func(ctx context.Context, j Job, cell int) error {
+		return j.seedCell(ctx, m, cell, sections[cell], folders[cell])
 	})
 	if err != nil {
 		return err
-	}
-	if found != digest {
-		return errChanged
 	}
 	for _, folder := range slices.Concat(folders...) {
 		err = errors.Join(err, osdisk.Dir(folder).Rename(SeedDraft, checkpoint.SeedFile))
 	}
 	return err
+}
+
+func (j Job) seedCell(ctx context.Context, m *mender, cell int, from *section, folders []string) error {
+	if len(folders) == 0 {
+		return nil // this machine has none of its executors
+	}
+	a, err := j.newAnchors(ctx, from, m.imported)
+	if err != nil {
+		return err
+	}
+	defer a.close()
+	accounts, err := j.correctAccounts(ctx, from)
+	if err != nil {
+		return err
+	}
+	// The pins and the slots are of rules 6, so a program without those must refuse the seed.
+	described := from.Cell
+	described.Rules = max(described.Rules, meta.Rules6)
+	s := new(seeds)
+	defer s.close()
+	err = s.begin(described, folders)
+	if err != nil {
+		return err
+	}
+	mends := newPuller(m.changes[cell])
+	defer mends.stop()
+	// The digest shows that the trees have been checked, so nobody reads this report.
+	to := m.before(cell, mends, a.before(destination{report: new(Report), put: s.Put, end: s.finish}))
+	return j.readSection(ctx, from, "seeding", leapBefore(accounts.before(to), from.Taken, m.imported))
 }
 
 // seeds are the files of one cell, written together.

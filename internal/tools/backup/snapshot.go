@@ -94,7 +94,7 @@ func wholeTable(table byte) span { return span{[]byte{table}, []byte{table + 1}}
 // tables share one, since every range waits for a checkpoint, even an empty one.
 var afterGlobals = []span{
 	{[]byte{accountTable}, []byte{directoryTable + 1}},
-	wholeTable(entryTable),
+	{[]byte{entryTable}, []byte{pageTable + 1}},
 	{[]byte{handleTable}, []byte{jobTable + 1}},
 	{[]byte{sharedTable}, []byte{orphanTable + 1}},
 	wholeTable(backlinkTable),
@@ -119,15 +119,9 @@ func (j Job) snapshot(ctx context.Context, cell Live) (*snapshot, error) {
 
 // snapshots copies cells as of one moment. The results must be closed, unless there is an error.
 func (j Job) snapshots(ctx context.Context, cells []Live) (all []*snapshot, err error) {
-	var reporting sync.Mutex
-	report := j.Progress
-	j.Progress = func(p Progress) {
-		reporting.Lock()
-		defer reporting.Unlock()
-		report(p)
-	}
-	throttle := rate.NewLimiter(rate.Limit(j.BytesPerSecond), maxRangeBytes)
+	j = j.shared()
 	for _, cell := range cells {
+		throttle := rate.NewLimiter(rate.Limit(j.BytesPerSecond), maxRangeBytes)
 		all = append(all, &snapshot{Live: cell, job: j, throttle: throttle, ranges: j.Scratch.Sorter(), changes: j.Scratch.Sorter()})
 	}
 	err = take(ctx, all)

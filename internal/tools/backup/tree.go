@@ -39,6 +39,7 @@ const (
 // tree checks a cell's records against spec/SPEC.md §16. It takes them in order,
 // files the facts in them by number, and then judges one number at a time.
 type tree struct {
+	pages pages
 	Report
 	job Job
 	// live allows sessions that have not ended, which a backup never holds.
@@ -157,6 +158,10 @@ func (t *tree) file(table byte, key, value *decoder) (sound bool) {
 		skipEventBody(value)
 		value.uint()
 		value.rest()
+	case pageTable:
+		return t.filePage(key.be64(), value)
+	case auditTable:
+		return t.fileAuditLog(value)
 	case jobTable:
 		t.note(key.be64(), jobFact, nil)
 		return skipJob(value)

@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"context"
 	"flag"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,6 +17,7 @@ import (
 
 	"ledgerline/client"
 	"ledgerline/client/archive"
+	"ledgerline/meta"
 )
 
 var screenshots = flag.String("screenshots", "", "keep a picture of each page in this folder")
@@ -122,7 +126,7 @@ func TestThePageInABrowser(t *testing.T) {
 
 	expect(t, "troubled", url+"#cell-1",
 		"cell-0 cell-1", "no standby is ready", "Two-way voting 2 of 3 seats voting, 1 standing by a seat does not vote", "cell-0 : Unreachable",
-		"Confinement that could not be applied: seccomp Seats", "Further hardening not in use: separate user (needs root) Contents",
+		"Confinement that could not be applied: seccomp Seats", "Further hardening not in use: separate user (needs root) Fullness",
 		"lsm e1 lag 3 ms", "isam e3 lag 700 ms", "Empty",
 		"reads 7K writes 5K", "reads p99 3.2 writes p99 6.4", "leases and sessions 2.5K",
 		"e2 rebuilding 25%, 5M records, 90 s left", "e4 standby 5 checkpoints behind", "m1 leader", "g1 down",
@@ -135,6 +139,67 @@ func TestThePageInABrowser(t *testing.T) {
 	expect(t, "connecting", open(t, newConsole(), nil), "The cluster cannot be heard: connecting")
 }
 
+func TestThePageShowsHowFullTheArchiveIs(t *testing.T) {
+	t.Parallel()
+	now, first := ahead(), healthy("cell-0")
+	first.RoomBytes = new(uint64(3 << 30))
+	status := &client.Status{Cells: []client.CellStatus{first, healthy("cell-1")}}
+	f := fullness{Trash: archive.TrashSum{Records: 7, Bytes: 2048}, TrashPeriod: "7d", Volumes: 2}
+	add := func(path string, u meta.Usage, vault meta.Vault) {
+		f.add(path, &meta.Reply{Usage: u, Vault: vault, Gauges: new(meta.Gauges)}, true, vault.Mode != 0)
+	}
+	add("/", meta.Usage{Files: 2e9, Bytes: 5 << 40}, meta.Vault{})
+	add("/<b>deeds", meta.Usage{Files: 6, FileLimit: 6}, meta.Vault{Mode: meta.Compliance, PeriodSeconds: 30 * 86400})
+	add("/scans", meta.Usage{Files: meta.Uncounted, Bytes: 95, ByteLimit: 100}, meta.Vault{})
+	c := newConsole()
+	settle(t, &c.memoryOf("cell-0").fullness, now, f, 1, nil)
+	settle(t, &c.store, now, storeRoom{Bytes: figureOf(1<<40, 4<<40)}, 1, nil)
+	c.observe(now, status, nil)
+	url := open(t, c, nil)
+	expect(t, "full", url, "1 volume is full", "at least 2,000,000,006 files 5 TiB", "without 1 volume that lost count", "as of", "!old, from",
+		"All 2 cells: at least 2,000,000,006 files", "7 records 2 KiB kept for 7d", "3 GiB free", "3 TiB free of 4 TiB",
+		"/&lt;b&gt;deeds full vault: compliance, 30d 6 of 6 files 0 B 0 B in the trash /scans nearly full uncounted files 95 B of 100 B 0 B of 400 B in the trash")
+	expect(t, "unread", url+"#cell-1", "cell-0 : 1 volume is full", "Files Unknown not read yet", "Trash Unknown", "Disks Unknown", "!0 files")
+	c.observe(now.Add(time.Hour), status, nil)
+	expect(t, "overdue", url, "Healthy", "old, from", "5 TiB (old)", "for contents old, from", "!as of", "!volume is full")
+}
+
+// reader is a script that uses the page once that is drawn, has it drawn again with other figures, and tells what has lasted.
+const reader = `
+import "./main.js";
+new MutationObserver((_, observer) => {
+  observer.disconnect();
+  const heading = document.querySelector("summary");
+  heading.focus();
+  heading.click();
+  dispatchEvent(new Event("hashchange"));
+  const isOpen = document.querySelector("details").open;
+  getSelection().selectAllChildren(document.querySelector(".seat .quiet"));
+  history.replaceState(null, "", "#cell-1");
+  dispatchEvent(new Event("hashchange"));
+  document.body.append("focus: " + document.activeElement.tagName + ", open: " + isOpen + ", selected: " + getSelection() + ".");
+}).observe(document.getElementById("ejections"), { childList: true });`
+
+func TestADrawingKeepsTheFocusAndTheSelection(t *testing.T) {
+	t.Parallel()
+	now := ahead()
+	first, second := troubled(now, 1), troubled(now, 1)
+	first.Name, first.Nodes[4].LagMS = "cell-0", 1
+	mux := http.NewServeMux()
+	mux.Handle("/", watching(now, first, second).handler())
+	mux.HandleFunc("/reader.js", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "text/javascript")
+		fmt.Fprint(w, reader)
+	})
+	mux.HandleFunc("/{$}", func(w http.ResponseWriter, _ *http.Request) {
+		page, _ := embedded.ReadFile("page/index.html")
+		fmt.Fprint(w, strings.Replace(string(page), "main.js", "reader.js", 1))
+	})
+	server := httptest.NewServer(mux)
+	defer server.Close()
+	expect(t, "redrawn", server.URL, "isam e3 lag 700 ms", "focus: SUMMARY, open: false, selected: incarnation 0.")
+}
+
 var tags = regexp.MustCompile(`<[^>]*>`)
 
 // expect loads a page in Chromium, and looks for phrases in its text once its scripts have run. One that begins with ! must be absent.
@@ -144,11 +209,12 @@ func expect(t *testing.T, name, url string, phrases ...string) {
 		t.Skip("it needs Chromium on the PATH: apt-get install chromium")
 	}
 	args := []string{"--headless", "--disable-gpu", "--user-data-dir=" + t.TempDir(), "--virtual-time-budget=500", "--enable-logging=stderr", "--dump-dom"}
+	args = append(args, "--no-first-run", "--disable-background-networking", "--disable-component-update", "--disable-sync")
 	if os.Geteuid() == 0 {
 		args = append(args, "--no-sandbox") // Chromium will not run as root with it
 	}
 	if *screenshots != "" {
-		args = append(args, "--window-size=1280,1100", "--screenshot="+filepath.Join(*screenshots, name+".png"))
+		args = append(args, "--window-size=1280,1500", "--screenshot="+filepath.Join(*screenshots, name+".png"))
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()

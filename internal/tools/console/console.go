@@ -36,6 +36,8 @@ type state struct {
 	// Contents is nil until something has been verified.
 	Contents *health.Verified   `json:"contents,omitempty"`
 	Trash    []archive.TrashSum `json:"trash,omitempty"`
+	// Store is the room of the store of contents.
+	Store reading[storeRoom] `json:"store"`
 	// isSure says that the results of verify have been read, and are fresh.
 	isSure bool
 }
@@ -44,7 +46,10 @@ type cell struct {
 	health.Cell
 	Samples []sample `json:"samples"`
 	// HeardAt is when its seats, nodes and ejections were last known to be so. It is zero if this console has never heard its leader.
-	HeardAt time.Time `json:"heard_at,omitzero"`
+	HeardAt  time.Time         `json:"heard_at,omitzero"`
+	Fullness reading[fullness] `json:"fullness"`
+	// Successors name the executor that took each ejection's seat, by its serial, where this console saw that.
+	Successors map[uint64]string `json:"successors,omitempty"`
 }
 
 // unheard returns a state in which nothing passes for the present.
@@ -67,8 +72,8 @@ func (s state) unheard(why string) *state {
 
 // console publishes the states that one goroutine observes.
 type console struct {
-	state     atomic.Pointer[state]
-	histories map[string]*history
+	state    atomic.Pointer[state]
+	memories map[string]*memory
 	// askedAt is when a page or a scraper last asked, in Unix nanoseconds.
 	askedAt atomic.Int64
 	// extras are what was last read. That reading ended at extrasAt, which is zero if the next must be waited for.
@@ -76,10 +81,27 @@ type console struct {
 	extrasAt time.Time
 	// reading is nil unless one is under way.
 	reading chan health.Extras
+	// pageAskedAt is askedAt without the scrapers.
+	pageAskedAt atomic.Int64
+	store       probe[storeRoom]
+}
+
+// memory is what the console remembers of one cell.
+type memory struct {
+	history    *history
+	succession succession
+	fullness   probe[fullness]
+}
+
+func (c *console) memoryOf(cell string) *memory {
+	if c.memories[cell] == nil {
+		c.memories[cell] = &memory{history: newHistory()}
+	}
+	return c.memories[cell]
 }
 
 func newConsole() *console {
-	c := &console{histories: map[string]*history{}}
+	c := &console{memories: map[string]*memory{}}
 	c.state.Store(&state{At: time.Now(), Error: "connecting", Cells: []cell{}})
 	return c
 }
@@ -132,6 +154,7 @@ func (c *console) poll(ctx context.Context, cluster *client.Client) error {
 		status, err = cluster.Status(ctx)
 	}
 	if err == nil {
+		c.readFullness(ctx, time.Now(), cluster, status)
 		c.observe(time.Now(), status, <-traffic)
 	}
 	return err
@@ -140,12 +163,12 @@ func (c *console) poll(ctx context.Context, cluster *client.Client) error {
 func (c *console) observe(now time.Time, status *client.Status, traffic []client.Traffic) {
 	before := c.state.Load().Cells
 	next := &state{At: now, Contents: c.extras.Verified(), Trash: c.extras.Trash, isSure: c.extras.Doubt == nil && !c.extrasAt.IsZero()}
+	next.Store = c.store.at(now)
 	for i, judged := range health.Judge(status, c.extras) {
-		if c.histories[judged.Name] == nil {
-			c.histories[judged.Name] = newHistory()
-		}
+		m := c.memoryOf(judged.Name)
 		judged.Ejections = withoutSubjects(judged.Ejections)
-		shown := cell{Cell: judged, Samples: c.histories[judged.Name].add(now, judged.CellStatus, traffic), HeardAt: now}
+		shown := cell{Cell: judged, Samples: m.history.add(now, judged.CellStatus, traffic), HeardAt: now}
+		shown.Fullness, shown.Successors = m.fullness.at(now), m.succession.add(judged.CellStatus)
 		if judged.Error != "" || judged.Stale {
 			shown.HeardAt = time.Time{}
 			if i < len(before) {
@@ -163,6 +186,7 @@ func (c *cell) recall(last cell) {
 	if len(c.Nodes) == 0 {
 		c.Nodes, c.Ejections = last.Nodes, last.Ejections
 		c.Epoch, c.Round, c.Checkpoint = last.Epoch, last.Round, last.Checkpoint
+		c.RoomBytes = last.RoomBytes
 	}
 }
 
@@ -177,7 +201,7 @@ func (c *console) present() *state {
 }
 
 // withoutSubjects leaves out what a statement was about. An audit's is a key of the
-// store, and so can be a file's name, and the console shows none.
+// store, and so can be a file's name, and the console shows none but those of volumes and top-level vaults.
 func withoutSubjects(ejections []client.Ejection) []client.Ejection {
 	ejections = slices.Clone(ejections)
 	for i := range ejections {
@@ -196,6 +220,7 @@ func (c *console) handler() http.Handler {
 	mux.Handle("GET /", http.FileServerFS(page))
 	mux.HandleFunc("GET "+metricsPath, c.serveMetrics)
 	mux.HandleFunc("GET /state.json", func(w http.ResponseWriter, _ *http.Request) {
+		c.pageAskedAt.Store(time.Now().UnixNano())
 		w.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(w).Encode(c.present()) // fails only if the browser has gone
 	})

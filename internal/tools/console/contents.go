@@ -24,7 +24,7 @@ func (c *console) readExtras(ctx context.Context, cluster *client.Client, status
 		return false
 	}
 	if !health.Answers(status.Cells[0]) {
-		c.extras.Doubt = errFirstCellSilent
+		c.extras.Doubt, c.extras.Trash = errFirstCellSilent, nil
 		c.extrasAt, c.reading = time.Time{}, nil
 		return false
 	}

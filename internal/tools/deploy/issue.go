@@ -78,6 +78,9 @@ func (f Folder) Issue(caller meta.Caller, expiry time.Time, dir string) (*x509.C
 		return nil, err
 	}
 	err = Folder(dir).checkFreeFor(caller.Name)
+	if err == nil {
+		err = f.dropRevokedAccessKey(Folder(dir))
+	}
 	if err != nil {
 		return nil, err
 	}

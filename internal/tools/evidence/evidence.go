@@ -1,4 +1,4 @@
-// Package evidence checks an ejection with nothing but the authority's
+// Package evidence checks an ejection, or the receipt for a deposit, with nothing but the authority's
 // certificate. It takes nobody's word, not even the monitor's, and so shares no
 // logic with the judge.
 package evidence
@@ -57,6 +57,25 @@ func Check(trust pki.Trust, cell string, e client.Ejection) (proof string, err e
 }
 
 func hear(trust pki.Trust, cell string, item client.Evidence) (t testimony, err error) {
+	kind, known := wire.Statement_Kind_value[strings.ToUpper(item.Kind)]
+	if !known {
+		return t, errFalseSignature
+	}
+	t, err = hearSigned(trust, &wire.Evidence{Certificate: item.Certificate, Statement: &wire.Statement{
+		Kind: wire.Statement_Kind(kind), Executor: item.Executor, Incarnation: item.Incarnation,
+		Number: item.Number, Subject: item.Subject, Digests: item.Digests, Signature: item.Signature,
+	}})
+	if err == nil && t.signer.Cell != cell {
+		err = fmt.Errorf("the certificate is that of %+v", t.signer)
+	}
+	return t, err
+}
+
+var errFalseSignature = errors.New("the signature is false")
+
+// hearSigned checks a statement of any cell's executor.
+func hearSigned(trust pki.Trust, item *wire.Evidence) (t testimony, err error) {
+	t.Statement = item.Statement
 	chain, err := x509.ParseCertificates(item.Certificate)
 	if err != nil {
 		return t, err
@@ -67,16 +86,11 @@ func hear(trust pki.Trust, cell string, item client.Evidence) (t testimony, err 
 	if t.signer, err = pki.NodeOf(chain[0]); err != nil {
 		return t, err
 	}
-	if n := t.signer; n.Cell != cell || n.Variant == "" || n.ID != item.Executor || n.Incarnation != item.Incarnation {
+	if n := t.signer; n.Variant == "" || n.ID != t.GetExecutor() || n.Incarnation != t.GetIncarnation() {
 		return t, fmt.Errorf("the certificate is that of %+v", n)
 	}
-	kind, known := wire.Statement_Kind_value[strings.ToUpper(item.Kind)]
-	t.Statement = &wire.Statement{
-		Kind: wire.Statement_Kind(kind), Executor: item.Executor, Incarnation: item.Incarnation,
-		Number: item.Number, Subject: item.Subject, Digests: item.Digests,
-	}
-	if key, ok := chain[0].PublicKey.(ed25519.PublicKey); !ok || !known || !ed25519.Verify(key, t.Signed(), item.Signature) {
-		return t, errors.New("the signature is false")
+	if key, ok := chain[0].PublicKey.(ed25519.PublicKey); !ok || !ed25519.Verify(key, t.Signed(), t.Signature) {
+		return t, errFalseSignature
 	}
 	return t, nil
 }

@@ -31,8 +31,12 @@ type Cell struct {
 	Reasons []string `json:"reasons,omitempty"`
 	// Notices are shown like alarms, but a cell that has some can be healthy.
 	Notices []string `json:"notices,omitempty"`
+	// Overdue has "verify" and "collect" if those should have run by now.
+	Overdue []string `json:"overdue,omitempty"`
 	// Unhardened are the measures of confinement that some executor lacks, and can do without.
 	Unhardened []string `json:"unhardened,omitempty"`
+	// AuditLog is nil unless the cell has had one.
+	AuditLog *AuditLog `json:"audit_log,omitempty"`
 }
 
 // Judge changes neither of its arguments.
@@ -49,6 +53,10 @@ func Judge(status *client.Status, extras Extras) []Cell {
 		c.addNotices()
 		c.addBadFiles(i, extras.Contents)
 		c.addGaps(extras, Answers(status.Cells[0]))
+		c.addOverdue(i, extras)
+		if i < len(extras.AuditLogs) {
+			c.addAuditLog(extras.AuditLogs[i])
+		}
 		if extras.Closed != nil {
 			c.alarm("no contents can be saved: %v; unless `ledgerline store set` is running, run it", extras.Closed)
 		}

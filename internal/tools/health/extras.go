@@ -23,8 +23,13 @@ type Extras struct {
 	// Doubt says why Contents could not be read.
 	Doubt error
 	Trash []archive.TrashSum
+	// AuditLogs are by the cell's index.
+	AuditLogs []*AuditLog
 	// Closed says why the store takes no saves, or is nil. The first cell is closed first and opened last, so it speaks for all.
 	Closed error
+	// IsVerifyOverdue is about the whole cluster, and IsCollectOverdue is by the cell's index.
+	IsVerifyOverdue  bool
+	IsCollectOverdue []bool
 }
 
 // Read takes the picture of the cells last, so that it is fresh however long the extras took.
@@ -48,11 +53,16 @@ func ReadExtras(ctx context.Context, c *client.Client, status *client.Status) (e
 	ctx, cancel := context.WithTimeout(ctx, extrasTime)
 	defer cancel()
 	var asking sync.WaitGroup
-	asking.Go(func() { extras.Trash = archive.SumTrash(ctx, c, status) })
+	asking.Go(func() {
+		extras.Trash = archive.SumTrash(ctx, c, status)
+		extras.IsCollectOverdue = findUncollected(ctx, c, status, extras.Trash)
+	})
+	asking.Go(func() { extras.AuditLogs = readAuditLogs(ctx, c, status) })
 	extras.Doubt = fmt.Errorf("%s, which keeps them, did not answer", status.Cells[0].Name)
 	if Answers(status.Cells[0]) {
 		asking.Go(func() { extras.Closed = whyClosed(ctx, c) })
 		extras.Contents, extras.Doubt = archive.History(ctx, c)
+		extras.IsVerifyOverdue = extras.Doubt == nil && isVerifyOverdue(status.Cells[0], extras.Contents) && hasContents(ctx, c)
 	}
 	asking.Wait()
 	return extras, slices.ContainsFunc(status.Cells, Answers)

@@ -46,6 +46,14 @@ func TestWhatTheRunsOfVerifyComeTo(t *testing.T) {
 	}
 }
 
+func TestAScheduleThatAWiderRunFollowsIsNotDue(t *testing.T) {
+	whole := archive.Fixity{Path: "/", Due: time.Unix(9, 0)}
+	left := archive.Fixity{Path: "/a", Due: time.Unix(1, 0), Superseded: true}
+	if due := (Extras{Contents: []archive.Fixity{whole, left}}).Verified().Due; !due.Equal(whole.Due) {
+		t.Errorf("the next run is due %v", due)
+	}
+}
+
 func TestACellThatCanBeSwitchedSaysSo(t *testing.T) {
 	for attested, want := range map[meta.Rules]string{meta.NewestRules: "finishes the upgrade", meta.NewestRules - 1: "the next step"} {
 		cells := Judge(&client.Status{Cells: []client.CellStatus{

@@ -82,7 +82,7 @@ func (v *Verified) add(f archive.Fixity) {
 	if len(f.Results) > 0 && f.Results[0].Ended.After(last.Ended) {
 		*last = f.Results[0]
 	}
-	if !f.Due.IsZero() && (v.Due.IsZero() || f.Due.Before(v.Due)) {
+	if !f.Superseded && !f.Due.IsZero() && (v.Due.IsZero() || f.Due.Before(v.Due)) {
 		v.Due = f.Due
 	}
 }

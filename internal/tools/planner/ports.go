@@ -100,6 +100,27 @@ func ChoosePorts(l *cluster.Layout) error {
 	return nil
 }
 
+// ChoosePort returns a loopback port for something that is no node: the former one if that is free, and otherwise any.
+// A former port of 0 is none. The layout's must have been chosen first.
+func ChoosePort(former int) (int, error) {
+	ports := shuffledPorts()
+	if former > 0 {
+		ports = slices.Insert(ports, 0, former)
+	}
+	for _, port := range ports {
+		address := fmt.Sprintf("127.0.0.1:%d", port)
+		if !claim(address) {
+			continue
+		}
+		listener, err := net.Listen("tcp", address)
+		if err == nil {
+			notePorts([]string{address})
+			return port, listener.Close()
+		}
+	}
+	return 0, errors.New("no loopback port is free")
+}
+
 // claimed has the addresses that this process has claimed.
 var claimed sync.Map
 

@@ -53,12 +53,13 @@ var nodeColumns = []store.Column{
 func Open(options variant.Options) (variant.Store, error) {
 	memoryBytes := int(options.MemoryBytes)
 	paged, err := store.Open(options, store.Schema{
-		Unfiltered: string([]byte{field.Events, field.Backlinks, field.Trash}),
-		SeldomRead: string(field.Trash),
-		Ranged:     string([]byte{field.Directories, field.Entries, field.Jobs, field.Backlinks, field.Trash, field.LargeXattrs, field.LargeValues}),
-		Churning:   live.Letters,
-		Packed:     string([]byte{field.Directories, field.Entries, field.Shared}),
-		Columns:    nodeColumns,
+		Unfiltered: string([]byte{field.Events, field.Backlinks, field.Trash, field.AuditPages}),
+		SeldomRead: string([]byte{field.Trash, field.AuditPages}),
+		// No scan meets the deletions of audit pages, but they must soon free the disk.
+		Ranged:   string([]byte{field.Directories, field.Entries, field.Jobs, field.Backlinks, field.Trash, field.LargeXattrs, field.LargeValues, field.AuditPages}),
+		Churning: live.Letters,
+		Packed:   string([]byte{field.Directories, field.Entries, field.Shared}),
+		Columns:  nodeColumns,
 		Resident: []store.Residence{
 			{Tables: string(field.Directories), Bytes: memoryBytes / 16},
 			{Tables: string(field.Parents), Bytes: memoryBytes / 128},

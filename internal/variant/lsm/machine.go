@@ -64,7 +64,7 @@ func (m *machine) Apply(round *variant.Round, handed variant.Plan, now time.Dura
 		m.wantsPurge = false
 		m.purgeIsBehind = stage.purgeIsBehind
 	}
-	return &view{history: m.history, tick: snapshot.Tick, clock: rules.ClockOf(round)}, nil
+	return &view{history: m.history, at: snapshot, clock: rules.ClockOf(round)}, nil
 }
 
 func (m *machine) Stored(round uint64) { m.history.Stored(round) }

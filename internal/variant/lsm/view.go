@@ -10,7 +10,7 @@ import (
 // view holds nothing: the host keeps the store from passing it, and so the history keeps all that came after it.
 type view struct {
 	history *txn.History
-	tick    txn.Tick
+	at      txn.Snapshot
 	clock   rules.Clock
 }
 
@@ -20,7 +20,7 @@ func (v *view) Read(call *meta.Call, handed variant.Plan, index int, dst []byte)
 		return v.readUnplanned(call, dst)
 	}
 	g := p.guesses[index]
-	if !g.Timed && g.tx.HoldsAt(v.tick) {
+	if !g.Timed && g.tx.HoldsAt(v.at) {
 		return append(dst, g.Reply...), nil
 	}
 	return v.read(g, p.pin, call, dst)
@@ -35,7 +35,7 @@ func (v *view) readUnplanned(call *meta.Call, dst []byte) ([]byte, error) {
 }
 
 func (v *view) read(g *guess, pin txn.Pin, call *meta.Call, dst []byte) ([]byte, error) {
-	g.tx.View(pin, v.tick)
+	g.tx.View(pin, v.at)
 	err := g.read(v.clock, call)
 	return append(dst, g.Reply...), err
 }

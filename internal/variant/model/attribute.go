@@ -86,6 +86,7 @@ func (r *request) change(subject *inode, n node) {
 	r.countFootprint(&subject.node, -1)
 	r.countFootprint(&n, +1)
 	r.announceChange(subject)
+	r.record(meta.EventChanged, subject, &changed.node)
 	r.replyAttr(changed)
 }
 

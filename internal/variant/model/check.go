@@ -52,6 +52,7 @@ func (c *Checker) Check(m *Machine) error {
 	a.checkMoves()
 	a.checkArrivals()
 	a.checkVersion()
+	a.checkAuditLog()
 	a.checkTrash()
 	a.checkCacheRecords()
 	a.checkAccounts(c.TrueAccounts)

@@ -29,6 +29,7 @@ func (r *request) create() meta.Code {
 	r.countFootprint(&made.node, +1)
 	r.addBytes(r.accountOf(p), made.charge(), 0)
 	r.announce(meta.EventCreated, made)
+	r.record(meta.EventCreated, made, &made.node)
 	if opens {
 		r.giveHandle(made)
 		r.replyVault(p)
@@ -126,6 +127,7 @@ func (r *request) link() meta.Code {
 	linked := r.enter(subject.node, p)
 	r.arrive(linked.number, p)
 	r.announce(meta.EventCreated, linked)
+	r.record(meta.EventCreated, &inode{subject.node, p}, &linked.node)
 	r.replyAttr(r.current(subject))
 	return meta.OK
 }

@@ -33,6 +33,8 @@ func decodeAny(table byte, d decoder) any {
 		return decodeNode(string(d))
 	case globalsTable:
 		return decodeGlobals(d)
+	case auditTable:
+		return decodeAuditLog(d)
 	case handleTable:
 		return decodeHandle(d)
 	case jobTable:

@@ -30,6 +30,9 @@ func (r *request) open() meta.Code {
 		return r.checkGrantable(subject)
 	}
 	r.giveHandle(subject)
+	if r.isAudited() && subject.kind == meta.TypeFile {
+		r.record(meta.EventOpened, subject, &subject.node)
+	}
 	return meta.OK
 }
 
@@ -89,6 +92,9 @@ func (r *request) close() meta.Code {
 	if unsettled != nil {
 		if unsettled.state == plain && !r.hasWriter(unsettled.number) {
 			unsettled.state = closed
+		}
+		if !r.flag(meta.AndSet) {
+			r.recordClosing(unsettled)
 		}
 		r.stamp(unsettled, r.number)
 	}

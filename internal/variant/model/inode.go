@@ -92,6 +92,7 @@ func (r *request) countEntry(i *inode, change int) {
 
 // remove removes an entry (§8).
 func (r *request) remove(i *inode) {
+	r.record(meta.EventRemoved, i, &i.node)
 	r.discardEntry(i)
 	r.leave(i)
 	if i.links > 1 {

@@ -55,6 +55,7 @@ func (m *Machine) Begin(round *variant.Round, now time.Duration, out *variant.Re
 		m.genesis(2)
 	}
 	m.noteSwitch()
+	m.auditAtStart, _ = m.auditLog()
 	for i, decision := range round.Decisions {
 		if m.timers.live[decision] {
 			m.decide(decision)
@@ -99,6 +100,7 @@ func (m *Machine) Write(call *meta.Call) []byte {
 
 // End completes the round's results.
 func (m *Machine) End() {
+	m.putPages()
 	g := m.globals()
 	g.base += uint64(m.written)
 	m.put(globalsKey, g.encode())

@@ -76,7 +76,9 @@ func (p *purge) closeHandle(k string) (cost int) {
 	file := r.closeHandle(k)
 	r.updateAccount()
 	if file != nil {
-		p.stamp(file, p.draw())
+		r.number = p.draw()
+		r.recordClosing(file)
+		p.stamp(file, r.number)
 		p.abandon(file)
 	}
 	return cost + int(r.destroyedXattrs)

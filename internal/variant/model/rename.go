@@ -49,8 +49,10 @@ func (r *request) rename() meta.Code {
 	moved := r.enter(r.carried(s, target), target)
 	r.finish(moved)
 	r.followMove(&inode{moved.node, s.place}, target)
+	r.recordMoving(s, moved)
 	if r.flag(meta.Exchange) {
 		r.followMove(t, source)
+		r.recordMoving(t, r.entry(source))
 	}
 	return meta.OK
 }
@@ -105,6 +107,11 @@ func (r *request) followMove(i *inode, to place) {
 func (r *request) announceMove(i *inode, to place) {
 	r.announce(meta.EventMovedFrom, i)
 	r.announce(meta.EventMovedTo, &inode{i.node, to})
+}
+
+func (r *request) recordMoving(was, is *inode) {
+	r.record(meta.EventMovedFrom, was, nil)
+	r.record(meta.EventMovedTo, &inode{was.node, is.place}, &is.node)
 }
 
 // checkRename is the rest of the table, for an S and a T that differ. There may be no T.

@@ -29,6 +29,8 @@ const (
 	cacheTag
 	historyTag
 	arrivalsTag
+	auditTag
+	pageTag
 )
 
 // The extras of attributes.
@@ -71,6 +73,9 @@ func (r *request) attributes(i *inode) string {
 func (r *request) shownLocator(i *inode) string {
 	if r.flag(meta.NoLocator) && (r.Op == meta.OpStat || r.Op == meta.OpList) {
 		return ""
+	}
+	if i.locator != "" && r.withholdsLocators() {
+		return meta.WithheldLocator
 	}
 	return i.locator
 }

@@ -82,6 +82,9 @@ var operations = map[meta.Op]func(*request) meta.Code{
 	meta.OpTrashXattr:     (*request).readTrashXattr,
 	meta.OpDropTrash:      forOperators((*request).dropTrash),
 	meta.OpSetGauge:       forOperators((*request).setGauge),
+	meta.OpAudit:          (*request).readAudit,
+	meta.OpSetAudit:       forOperators((*request).setAudit),
+	meta.OpTrimAudit:      forOperators((*request).trimAudit),
 }
 
 func forOperators(operation func(*request) meta.Code) func(*request) meta.Code {
@@ -202,10 +205,14 @@ func (r *request) attemptNextStep() []byte {
 
 // attempt carries a write out, and undoes it if its effects are refused.
 func (r *request) attempt() []byte {
+	if r.meetsFullBacklog() {
+		return meta.AuditFull.Reply()
+	}
 	if r.isFenced() && r.Lease != 0 && !r.holdsLease() {
 		return meta.LeaseLost.Reply()
 	}
 	before := len(r.log)
+	earlierEvents := r.events
 	r.reply = meta.OK.Reply()
 	code := operations[r.Op](r)
 	if code == meta.OK {
@@ -216,12 +223,15 @@ func (r *request) attempt() []byte {
 	}
 	if code != meta.OK {
 		r.undo(before)
+		r.events = earlierEvents
+		r.recordRefusal(code)
 		if code == meta.Cached {
 			r.recall()
 		}
 		return code.Reply()
 	}
 	r.updateAccount()
+	r.recordOrder()
 	return r.reply
 }
 

@@ -24,6 +24,10 @@ type state struct {
 	rules     meta.Rules
 	now       int64
 	leaseTime uint64
+
+	// auditAtStart is the audit record as the round found it, and events are the round's so far (§22).
+	auditAtStart auditLog
+	events       []encoder
 }
 
 // former is a record as it was before a put or a delete.

@@ -145,6 +145,7 @@ func (r *request) dropTrash() meta.Code {
 	if !r.has(r.trashPosition()) {
 		return meta.NotFound
 	}
+	r.recordEvent(auditEvent{kind: meta.EventOrdered, inode: decodeTrashed(decoder(r.need(r.trashPosition()))).node.number})
 	r.destroyedXattrs = uint64(r.drop(r.trashPosition()))
 	return meta.OK
 }

@@ -66,10 +66,13 @@ var refusals = map[meta.Op]string{
 	meta.OpTrashXattr:     "NOT_PERMITTED NO_ATTRIBUTE",
 	meta.OpDropTrash:      "NOT_PERMITTED NOT_FOUND NEEDS_HEAVY",
 	meta.OpSetGauge:       "NOT_PERMITTED",
+	meta.OpAudit:          "NOT_PERMITTED CURSOR_EXPIRED",
+	meta.OpSetAudit:       "NOT_PERMITTED",
+	meta.OpTrimAudit:      "NOT_PERMITTED INVALID VERSION_MISMATCH",
 }
 
 // tables must each be seen to gain a record and, but for the globals, to lose one. The loss of a move record is left to testLimits, and no arrival record is ever lost.
-const tables = "abcdeghjklnopqrstuwxyz"
+const tables = "abcdefghjklnopqrstuwxyz"
 
 // situation is a kind of success that the generator must reach.
 type situation func(call *meta.Call, reply *meta.Reply) bool
@@ -170,7 +173,8 @@ var situations = map[string]situation{
 	"the event of a Rename that holds": func(_ *meta.Call, r *meta.Reply) bool {
 		return slices.ContainsFunc(r.Events, func(e meta.Event) bool { return e.Detail.Op == meta.OpRename && e.Detail.Text != "" })
 	},
-	"a deposit": func(c *meta.Call, r *meta.Reply) bool { return c.Op == meta.OpCreate && r.Vault.Inode != 0 },
+	"a withheld locator": func(_ *meta.Call, r *meta.Reply) bool { return r.Attr.Locator == meta.WithheldLocator },
+	"a deposit":          func(c *meta.Call, r *meta.Reply) bool { return c.Op == meta.OpCreate && r.Vault.Inode != 0 },
 }
 
 func (seen *coverage) note(r *rig, s *step) {
@@ -187,6 +191,7 @@ func (seen *coverage) note(r *rig, s *step) {
 	}
 	for change := range s.results.Changes.All() {
 		seen.counts[tableChange(change.Key[0], change.Deleted)]++
+		seen.noteAuditPage(change)
 	}
 	seen.counts["a void decision"] += len(s.results.Void)
 	seen.counts["a decision"] += len(s.round.Decisions) - len(s.results.Void)
@@ -220,6 +225,7 @@ func (seen *coverage) check(t *testing.T) {
 		wanted = append(wanted, op.String()+" CACHED")
 	}
 	wanted = append(wanted, "Close CACHED", "MakeVault CACHED")
+	wanted = append(wanted, wantedOfAuditLog()...)
 	for _, table := range []byte(tables) {
 		wanted = append(wanted, tableChange(table, false), tableChange(table, table != 'g'))
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"ledgerline/internal/core/record"
+	"ledgerline/internal/tools/audit/page"
 	"ledgerline/internal/variant/model"
 	"ledgerline/meta"
 )
@@ -29,7 +30,7 @@ var symbols = map[reflect.Type][]string{
 	reflect.TypeFor[meta.LeaseMode]():  {"shared", "exclusive"},
 	reflect.TypeFor[meta.LockSpace]():  {"flock", "fcntl"},
 	reflect.TypeFor[meta.RetainMode](): {"governance", "compliance"},
-	reflect.TypeFor[meta.EventKind]():  {"created", "removed", "moved-from", "moved-to", "changed"},
+	reflect.TypeFor[meta.EventKind]():  {"created", "removed", "moved-from", "moved-to", "changed", "opened", "closed", "ordered", "refused", "barred"},
 }
 
 func isBitSet(v reflect.Value) bool {
@@ -76,7 +77,7 @@ func describeValue(field string, v reflect.Value) string {
 		return time.Duration(value).String()
 	case meta.Digest:
 		return fmt.Sprintf("%x", bytes.TrimRight(value[:], "\x00"))
-	case meta.EventDetail:
+	case meta.EventDetail, page.Image:
 		return "(" + describeFields(value) + ")"
 	}
 	switch field {
@@ -159,6 +160,9 @@ func describeReply(encoded []byte) string {
 	if r.History != nil {
 		lines = append(lines, "history "+describeFields(*r.History))
 	}
+	if r.Audit != nil {
+		lines = append(lines, describeAudit(*r.Audit)...)
+	}
 	switch {
 	case r.Moves == nil:
 	case encoded[1] == arrivalsTag:
@@ -222,9 +226,12 @@ func describeChange(c record.Change) string {
 func describeBatches(got, want record.Batch) string {
 	const shown = 8
 	var lines []string
-	show := func(c record.Change, present bool) string {
+	show := func(c, other record.Change, present bool) string {
 		if !present {
 			return "nothing"
+		}
+		if c.Key[0] == 'f' && !c.Deleted {
+			return "put " + describeKey(c.Key) + "\n\t     " + describePageDifference(page.Page(c.Value), page.Page(other.Value))
 		}
 		return describeChange(c) + "\n\t     " + model.Describe(c)
 	}
@@ -237,7 +244,7 @@ func describeBatches(got, want record.Batch) string {
 		inGot := moreGot && (!moreWant || bytes.Compare(g.Key, w.Key) <= 0)
 		inWant := moreWant && (!moreGot || bytes.Compare(w.Key, g.Key) <= 0)
 		if inGot != inWant || g.Deleted != w.Deleted || !bytes.Equal(g.Value, w.Value) {
-			lines = append(lines, fmt.Sprintf("\tgot  %s\n\twant %s", show(g, inGot), show(w, inWant)))
+			lines = append(lines, fmt.Sprintf("\tgot  %s\n\twant %s", show(g, w, inGot), show(w, g, inWant)))
 		}
 		if inGot {
 			got = afterGot

@@ -25,6 +25,9 @@ type generator struct {
 	// revisits is how many more rounds come back to the deposits, after an outage.
 	revisits int
 
+	// audits says that the run keeps an audit log, once its rules have one.
+	audits bool
+
 	// These were seen lately, and may be gone.
 	clients                    []*client
 	inodes, directories, links []uint64
@@ -92,6 +95,7 @@ func (g *generator) step() *step {
 	g.revisitDeposits()
 	for range pick(g, 0, 1, 3, 8, 15, 30, 60, g.longestRound) {
 		g.send(g.call())
+		g.tendAuditLog()
 		if g.oneIn(g.storyEvery) {
 			pick(g, g.stories...)(g)
 		}

@@ -83,6 +83,8 @@ func compare(t testing.TB, seed uint64, p *profile, variants []Variant) *coverag
 	}
 	r.next.Rules = c.first
 	g := newGenerator(r, rand.New(rand.NewPCG(seed, 0)), p)
+	// Each profile has one run of the newest rules with an audit log, and one without.
+	g.audits = (seed%uint64(len(profiles))+seed/uint64(len(profiles)))%2 == 1
 	if c.old {
 		g.learnOldState()
 	}

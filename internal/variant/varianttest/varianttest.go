@@ -33,6 +33,7 @@ func Run(t *testing.T, open variant.Open) {
 	t.Run("paging", func(t *testing.T) { testPaging(t, v) })
 	t.Run("limits", func(t *testing.T) { testLimits(t, v) })
 	t.Run("trash", func(t *testing.T) { testMuchTrash(t, v) })
+	t.Run("audit", func(t *testing.T) { testLongAuditLog(t, v) })
 	t.Run("loaded", func(t *testing.T) { testLoaded(t, v) })
 	t.Run("random", func(t *testing.T) { Compare(t, v) })
 }

@@ -293,8 +293,9 @@ func (c *Certifier) weighDissent(d *wire.Dissent) (ends bool) {
 	d.NeedsProof = (d.NeedsProof || slices.ContainsFunc(d.Checks, (*wire.Dissent_Check).Contradicts)) && !c.isDiscredited(d)
 	agreeing := agreeing(d)
 	// A liar may back a copy that has rotted. That must stop no write while replays that are under way could outweigh the two.
+	// But once writes have stopped, a copy that is recalled must finish first: they would otherwise build on the damage, and stop again.
 	underWay := slices.DeleteFunc(replayers(d, wire.Dissent_Check_PENDING), func(executor string) bool { return !c.judge.Present(executor) })
-	d.Tied = len(c.against(d)) >= 2 && !c.corroborated(slices.Concat(agreeing, underWay))
+	d.Tied = len(c.against(d)) >= 2 && (d.Tied || !c.corroborated(slices.Concat(agreeing, underWay)))
 	return c.corroborated(agreeing) || !d.NeedsProof && !c.awaitsReplay(d)
 }
 

@@ -35,7 +35,7 @@ const (
 	// The stamp leads by a round trip and a quarter, and tickLead for the ticks at
 	// either end; by no less than leeway, and by no more than maxLead.
 	tickLead = 20 * time.Millisecond
-	maxLead  = 500 * time.Millisecond
+	maxLead  = 1250 * time.Millisecond
 
 	// maxMadeUp is the most that the stamp makes up for ticks that were missed in a row. So
 	// it gains no more than leeway on a write that was dated meanwhile, as it may anyway.

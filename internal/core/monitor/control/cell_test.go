@@ -99,10 +99,12 @@ type puppet struct {
 }
 
 // newCell starts the named executors, whose variant is their first letter, and seats three.
-func newCell(ids []string) *cell {
-	c := &cell{layout: new(node.Cell), state: state.Genesis(), census: census.New(), decided: map[uint64]uint64{}, falseVotes: map[uint64]string{}, onCommit: func(*wire.Control, []*wire.Seat) {}}
+func newCell(ids []string) *cell { return newCellWith(new(node.Cell), ids) }
+
+func newCellWith(layout *node.Cell, ids []string) *cell {
+	c := &cell{layout: layout, state: state.First(layout), census: census.New(), decided: map[uint64]uint64{}, falseVotes: map[uint64]string{}, onCommit: func(*wire.Control, []*wire.Seat) {}}
 	for _, id := range ids {
-		p := &puppet{id: id, variant: id[:1], incarnation: 1, instance: 1, habit: "honest"}
+		p := &puppet{id: id, variant: id[:1], incarnation: 1, instance: 1, habit: "honest", holds: c.state.Certified, claims: c.state.Certified}
 		c.layout.Executors = append(c.layout.Executors, node.Member{ID: id, Variant: p.variant})
 		c.puppets = append(c.puppets, p)
 		c.announce(p)

@@ -136,6 +136,10 @@ func (c *Control) rebuildOnOrder(executor string, distrusted bool) error {
 		return fmt.Errorf("%s may hold records that the other copies have lost: wait for the replays, and if an alarm "+
 			"then says that a dissent is unresolved, choose a side as docs/operating/ALERTS.md says", executor)
 	}
+	// The order may have been meant for the store that an alarm named a moment ago.
+	if distrusted && slices.ContainsFunc(c.state.Dissents, func(d *wire.Dissent) bool { return d.Executor == executor && d.Outvoted() && d.Reopened() }) {
+		return fmt.Errorf("a copy is replaying the dissent of %s, and may settle it: look at the status again when it has finished", executor)
+	}
 	err := cmp.Or(c.Judge.CheckGivingUp(executor, distrusted), c.Seating.CheckReplaceable(executor))
 	if err != nil {
 		return err

@@ -185,3 +185,34 @@ func TestARottenSeatDoesNotDiscreditTheFellowThatContradictedIt(t *testing.T) {
 		})
 	}
 }
+
+// While a2 is away, a3 backs the outvoted b1, and c3 the seats. Then a2 returns, and is slow to replay.
+func TestATieStandsWhileACopyThatHasReturnedReplays(t *testing.T) {
+	c := cellOf(t, threeVariants, slices.Concat([]string{"a2: crash", "c3: become lying"}, promptDissent)...)
+	if !c.state.HistoryIsTied() {
+		t.Fatalf("there is no tie: %s", c.status())
+	}
+	c.obey(t, "a2: restart", "a2: become mute", "run 1s")
+	if !c.state.Dissents[0].CheckOf("a2").Pending() {
+		t.Fatalf("a2 was not recalled: %v", c.state.Dissents)
+	}
+	if !c.state.HistoryIsTied() {
+		t.Errorf("writes go on, though nothing new is known: %s", c.status())
+	}
+	c.obey(t, "b1: distrust", "run 1s")
+	if c.state.HasDissent("b1", 1) {
+		t.Errorf("the order was accepted, and the dissent stays: %s", c.status())
+	}
+}
+
+func TestAnOrderToOverruleIsRefusedOnceTheReplaysHaveResumed(t *testing.T) {
+	c := cellOf(t, oneSpareEach, "a2 b2: crash", "c1: become lying", "run 200ms", "c1: restart", "run 45s")
+	if !strings.Contains(c.status(), "the dissent of c1 is unresolved") {
+		t.Fatalf("there is no alarm: %s", c.status())
+	}
+	c.obey(t, "a2 b2: restart", "a2 b2: become mute", "run 1s")
+	err := c.do("c1: distrust")
+	if err == nil || !strings.Contains(err.Error(), "replaying") {
+		t.Errorf("the order gives %v: %s", err, c.status())
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 )
 
@@ -55,5 +56,15 @@ func TestNoReplayForALateSeatBeginsBeforeAnImportedCellsFirstLeap(t *testing.T) 
 	c.obey(t, "b: become hung", "run 10s")
 	if len(bases) == 0 || slices.Contains(bases, 0) {
 		t.Errorf("the replays begin at the checkpoints %v", bases)
+	}
+}
+
+func TestALateSeatLeavesNothingUncheckedInAnImportedCell(t *testing.T) {
+	for _, lateness := range []string{"run 400ms", "run 1s", "run 3s"} {
+		c := newCellWith(&node.Cell{Imported: true}, strings.Fields(threeVariants))
+		c.obey(t, "b: become hung", lateness, "b: become honest", "run 40s")
+		if len(c.state.Unchecked) > 0 {
+			t.Errorf("after %q, %v are unchecked", lateness, c.state.Unchecked)
+		}
 	}
 }

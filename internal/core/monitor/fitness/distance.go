@@ -9,8 +9,8 @@ import (
 const (
 	// keptTrips are those of the last second.
 	keptTrips = int(node.Second / reviewTicks)
-	// maxTrip bounds what a round trip adds to any limit. Raft's own do not allow for more.
-	maxTrip = 4 * node.Tenth
+	// maxTrip bounds what a round trip adds to any limit.
+	maxTrip = node.Second
 )
 
 // Distance is a monitor's usual round trip to the peers that it hears.
@@ -35,18 +35,18 @@ func (t trips) median() node.Ticks { return slices.Sorted(slices.Values(t))[(len
 // Distance returns the last that was measured.
 func (t *Table) Distance() Distance { return t.distance }
 
-func (t *Table) measureDistance() {
+// DistanceAmong measures the distance to some of the peers.
+func (t *Table) DistanceAmong(includes func(id string) bool) Distance {
 	var medians []node.Ticks
 	for _, m := range t.monitors {
-		if m.report != nil && len(m.trips) > 0 {
+		if m.report != nil && len(m.trips) > 0 && includes(m.id) {
 			medians = append(medians, m.trips.median())
 		}
 	}
 	if len(medians) == 0 {
-		t.distance = Distance{}
-		return
+		return Distance{}
 	}
 	slices.Sort(medians)
 	needed := min(len(t.monitors)/2, len(medians))
-	t.distance = Distance{Majority: medians[needed-1], Furthest: medians[len(medians)-1]}
+	return Distance{Majority: medians[needed-1], Furthest: medians[len(medians)-1]}
 }

@@ -115,7 +115,7 @@ func (t *Table) Tick(diskWait node.Ticks, abstains bool, seats []*wire.Seat) (du
 	}
 	t.Hear(t.self, own, true)
 	t.review(seats)
-	t.measureDistance()
+	t.distance = t.DistanceAmong(func(string) bool { return true })
 	due = slices.DeleteFunc(slices.Clone(t.cell.Monitors), func(id string) bool { return id == t.self })
 	if t.ticks%pingTicks == 0 {
 		due = append(due, others...)
@@ -155,7 +155,9 @@ func (t *Table) Echoed(from string, echo *wire.Echo) {
 		t.echoedAt[from] = t.ticks
 		return
 	}
-	m.trips.add(t.ticks - node.Ticks(echo.SentAt))
+	if echo.SentAt >= 0 {
+		m.trips.add(t.ticks - node.Ticks(echo.SentAt))
+	}
 }
 
 func (t *Table) review(seats []*wire.Seat) {

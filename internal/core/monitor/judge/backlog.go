@@ -43,13 +43,21 @@ func (j *Judge) Settled() uint64 { return j.votes.served.number }
 // Unsettled is the backlog of the second-fastest holder that tells the truth.
 func (j *Judge) Unsettled() Backlog { return j.votes.backlogAfter(j.Settled(), j.now) }
 
-// Slowest is the backlog of the slowest holder or challenger.
-func (j *Judge) Slowest() Backlog { return j.votes.backlogAfter(j.slowestVote(j.tenures), j.now) }
+// Slowest is the backlog of the slowest executor that is awaited.
+func (j *Judge) Slowest() Backlog {
+	slowest := j.state.Round
+	for place, t := range j.tenures {
+		if j.Awaits(place) {
+			slowest = min(slowest, t.voted)
+		}
+	}
+	return j.votes.backlogAfter(slowest, j.now)
+}
 
-// OldestOmission is the longest that a holder or challenger has been owing anything, up to about BehindTicks.
+// OldestOmission is the longest that any of those has been owing anything, up to about BehindTicks.
 func (j *Judge) OldestOmission() (age node.Ticks) {
-	for _, t := range j.tenures {
-		if t != nil {
+	for place, t := range j.tenures {
+		if j.Awaits(place) {
 			age = max(age, t.omissionAge)
 		}
 	}

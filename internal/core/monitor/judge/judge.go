@@ -31,8 +31,8 @@ type Judge struct {
 	returning map[string]bool
 	// awaitsStore is set while a full cell waits for a store.
 	awaitsStore bool
-	// busy is as in the last tick's Strain.
-	busy bool
+	// busy and full are Busy and Waits of the last tick's Strain.
+	busy, full bool
 	// complainedUntil is how far into the future each node has spent its right to complain.
 	complainedUntil map[string]node.Ticks
 	// accusations holds the first against each executor, until another variant seconds it.
@@ -75,7 +75,7 @@ func (j *Judge) Committed(round *wire.Round) {
 // Tick advances the judge's time, and with it every omission.
 func (j *Judge) Tick(owed Obligations, strain Strain) {
 	j.now++
-	j.busy = strain.Busy
+	j.busy, j.full = strain.Busy, strain.Waits
 	j.votes.fallDue(j.slowestVote(j.holders()), j.now)
 	j.votes.prune(j.slowestVote(j.tenures))
 	j.findEarly()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 )
 
@@ -86,7 +87,13 @@ func (j *Judge) HeldAt(executor string) (checkpoint uint64, held bool) {
 }
 
 // OldestHeld is the oldest checkpoint at which a rearguard still waits for a vote. At an older one it waits only to replay.
-func (j *Judge) OldestHeld() uint64 { return j.state.Certified - min(j.state.Certified, maxHeld) }
+func (j *Judge) OldestHeld() uint64 {
+	oldest := j.state.Certified - min(j.state.Certified, maxHeld)
+	if j.cell.Imported {
+		return max(oldest, node.ImportedCheckpoint) // it has none before that
+	}
+	return oldest
+}
 
 // spareCopies lists the current standbys and challengers of an executor's variant. The executor
 // itself need not be current, or it would run past the next rounds as it catches up after a replay.

@@ -84,6 +84,13 @@ func (j *Judge) successor(seat int, ejected string) (successor *tenure) {
 	return successor
 }
 
+// Awaits reports whether load control steers by the executor in a place. A holder's challenger
+// is colder still, and no vote depends on it, so only a full cell waits for that.
+func (j *Judge) Awaits(place int) bool {
+	t := j.tenures[place]
+	return t != nil && (j.full || place < wire.SeatCount || j.tenures[t.Challenges] == nil)
+}
+
 // SuccessorTrails reports whether three-way voting waits, after an ejection, for an executor that less load would help.
 func (j *Judge) SuccessorTrails() bool {
 	for _, s := range j.successions {

@@ -7,6 +7,8 @@
 package obligation
 
 import (
+	"slices"
+
 	"ledgerline/internal/core/monitor/state"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
@@ -115,6 +117,17 @@ func (b *Book) Replies(seat *wire.Seat) (delivered, due uint64) {
 	return delivered, due
 }
 
+// Clogged reports whether a seat has replies queueing for a gateway, and no holder has owed that gateway one for longer.
+func (b *Book) Clogged(seat *wire.Seat) bool {
+	return slices.ContainsFunc(b.cell.Gateways, func(gateway string) bool {
+		own := b.omission(gateway, seat)
+		return own.GetQueued() && !slices.ContainsFunc(b.state.Seats[:wire.SeatCount], func(holder *wire.Seat) bool {
+			other := b.omission(gateway, holder)
+			return other != nil && other.Delivered < own.Delivered
+		})
+	})
+}
+
 // omission returns nil unless a receipt that stands says that a seat owes what it was sent.
 func (b *Book) omission(gateway string, seat *wire.Seat) *wire.Omission {
 	r := b.receipts[gateway]
@@ -146,7 +159,7 @@ func (b *Book) Receipt(gateway string, r *wire.Receipt, voted func(place int) ui
 	b.file(gateway, r)
 	for place, seat := range b.state.Seats {
 		omission := b.omission(gateway, seat)
-		if omission == nil {
+		if omission == nil || omission.Queued {
 			continue
 		}
 		asked := b.accountOf(seat).askedThrough

@@ -129,6 +129,9 @@ func (l *instance) run() {
 		for l.Hung.Load() && l.ctx.Err() == nil { // after the wait, so that nothing posted once it is hung slips through
 			<-ticks.C
 		}
+		if l.ctx.Err() != nil {
+			return // or one that was killed while it hung would pass on what it had taken
+		}
 		event()
 		for range len(l.posts) {
 			(<-l.posts)()

@@ -16,16 +16,27 @@ export function svg(tag, attributes, ...children) {
   return element;
 }
 
-const drawn = new Map();
-
-// show replaces a part of the page only if it changed, so that selections and open details last.
+// show changes only what differs, so that the keyboard's focus, selections and scrolling last.
 export function show(id, ...children) {
-  const next = html("div", ...children);
-  if (drawn.get(id) === next.innerHTML) return;
-  drawn.set(id, next.innerHTML);
-  document.getElementById(id).replaceChildren(...next.childNodes);
+  patchChildren(document.getElementById(id), html("div", ...children));
+}
+
+function patchChildren(shown, next) {
+  const children = [...next.childNodes];
+  children.forEach((child, i) => (i < shown.childNodes.length ? patch(shown.childNodes[i], child) : shown.append(child)));
+  while (shown.childNodes.length > children.length) shown.lastChild.remove();
+}
+
+// patch copies no listeners, so those belong on the document.
+function patch(shown, next) {
+  if (shown.isEqualNode(next)) return;
+  if (shown.nodeName !== next.nodeName || shown.nodeType === Node.TEXT_NODE) return shown.replaceWith(next);
+  for (const name of shown.getAttributeNames()) if (!next.hasAttribute(name)) shown.removeAttribute(name);
+  for (const { name, value } of next.attributes) if (shown.getAttribute(name) !== value) shown.setAttribute(name, value);
+  patchChildren(shown, next);
 }
 
 export const whole = (n) => Math.round(n).toLocaleString("en");
 export const brief = (n) => n.toLocaleString("en", { notation: "compact", maximumSignificantDigits: 3 });
 export const clock = (time) => new Date(time).toISOString().slice(11, 19);
+export const date = (time) => `${new Date(time).toISOString().slice(0, 10)} ${clock(time)} UTC`;

@@ -1,4 +1,4 @@
-import { html, whole } from "./dom.js";
+import { date, html, whole } from "./dom.js";
 
 const tones = { wrong: "bad", early: "bad", damaged: "bad", late: "warn", dead: "warn", operator: "third" };
 const subjects = { vote: "round", reply: "round" };
@@ -6,25 +6,29 @@ const digestBytes = 32;
 
 // The ejections that the reader has opened or closed, which outlast each drawing.
 const toggled = new Map();
+document.addEventListener("click", ({ target }) => {
+  const details = target.closest("summary")?.parentElement;
+  if (details) toggled.set(details.dataset.key, !details.open);
+});
 
 export function ejections(cell) {
   if (cell.ejections.length === 0) return html("div.card.quiet", cell.isFresh ? "No executor has been ejected." : "Unknown.");
   return [...cell.ejections].reverse().map((e, i) => {
     const key = `${cell.name}/${e.serial}`;
-    const heading = html("summary", summary(e));
+    const heading = html("summary", summary(e, cell.successors?.[e.serial]));
     const details = html("details.card", heading, html("p", e.detail && `Finding: ${e.detail}. `, html("span.quiet", fate(e))), evidence(e));
     details.open = toggled.get(key) ?? i === 0;
-    heading.onclick = () => toggled.set(key, !details.open);
+    details.dataset.key = key;
     return details;
   });
 }
 
-function summary(e) {
+function summary(e, successor) {
   let restored = e.was_seated ? "three-way voting not yet restored" : "held no seat";
   if (e.restored_ms !== undefined) restored = `three-way voting restored in ${whole(e.restored_ms)} ms`;
   return html("span.row",
-    html("b", `${e.node} (${e.variant})`), html(`span.tag.${tones[e.reason] ?? "third"}`, e.reason), html("span", restored),
-    html("span.quiet.push", `no. ${e.serial}, ${e.at.slice(0, 19).replace("T", " ")} UTC`));
+    html("b", `${e.node} (${e.variant})`), html(`span.tag.${tones[e.reason] ?? "third"}`, e.reason), html("span", successor && `replaced by ${successor}, `, restored),
+    html("span.quiet.push", `no. ${e.serial}, ${date(e.at)}`));
 }
 
 const fate = (e) => (e.rebuilt ? "Its key and data were destroyed." : "It keeps its data.");

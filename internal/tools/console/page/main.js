@@ -1,6 +1,7 @@
 // Draws the state of the cell that the address names, once a second.
-import { brief, clock, html, show, whole } from "./dom.js";
+import { brief, clock, date, html, show, whole } from "./dom.js";
 import { ejections } from "./ejection.js";
+import { fullness, fullVolumes } from "./fullness.js";
 import { plot } from "./plot.js";
 
 const seatCount = 3, slowLagMs = 500, pollMs = 1000, patienceMs = 2000;
@@ -8,7 +9,6 @@ const tones = { down: "bad", rebuilding: "warn" };
 const withRole = (cell, role) => cell.nodes.filter((n) => n.role === role);
 
 const capitalized = (text) => text[0].toUpperCase() + text.slice(1);
-const date = (time) => `${time.slice(0, 10)} ${clock(time)} UTC`;
 
 // The server judges, as `ledgerline status` does. The page only adds that it cannot hear the server.
 function withFreshness(cell, state) {
@@ -50,13 +50,15 @@ function alarms(state, cells, cell) {
     ...[cell?.error, ...(cell?.alarms ?? [])].filter(Boolean).map((text) => html("p.alarm", text)),
     ...cells.filter((other) => other !== cell).map(neighbour),
     ...notices.map((text) => html("p.alarm.warn", text)),
+    cell && fullVolumes(cell) && html("p.alarm.warn", capitalized(fullVolumes(cell))),
   ];
 }
 
 // neighbour is the banner for another cell, if that needs a look.
 function neighbour(cell) {
   const { tone, word } = verdictOn(cell);
-  const trouble = tone === "good" ? cell.attested_rules > cell.rules && "the upgrade is unfinished" : word;
+  const undone = cell.attested_rules > cell.rules ? "the upgrade is unfinished" : fullVolumes(cell);
+  const trouble = tone === "good" ? undone : word;
   const link = Object.assign(html("a", cell.name), { href: `#${cell.name}` });
   return trouble && html(tone === "bad" ? "p.alarm" : "p.alarm.warn", link, `: ${trouble}`);
 }
@@ -160,6 +162,7 @@ function draw(state) {
   show("plots", plots(cell, Date.parse(state.at)));
   show("pool", pool(cell));
   show("trusted", trusted(cell), hardening(cell));
+  show("fullness", fullness(cell, cells, state));
   show("contents", contents(state.contents, !state.error));
   show("ejections", ejections(cell));
 }

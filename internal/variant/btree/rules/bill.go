@@ -12,7 +12,8 @@ type bill struct {
 	isLaborious bool
 	// isOfSetting says that the bytes are added whatever the limit.
 	isOfSetting bool
-	events      []event
+	// events are for the audit log too, which alone gets those of a write that needs no approval.
+	events []event
 	// raised has each directory that is to be anchored, once.
 	raised []raise
 	// payer is the user whose room the write needs, if it needs any.
@@ -32,8 +33,12 @@ func (b *bill) destroy(n *node) {
 	b.isLaborious = b.isLaborious || n.largeCount > meta.LightXattrs
 }
 
-func (b *bill) announce(kind meta.EventKind, inode uint64, w way, name string) {
-	b.events = append(b.events, event{kind: kind, inode: inode, way: w, name: name})
+// announce adds an event at the place by which an inode came.
+func (b *bill) announce(kind meta.EventKind, i *inode) { b.events = append(b.events, eventOf(kind, i)) }
+
+// announceAt adds one at a place that the inode is about to take.
+func (b *bill) announceAt(kind meta.EventKind, i *inode, p place) {
+	b.events = append(b.events, event{kind: kind, inode: i.number, way: p.way, name: p.name, subject: i, former: i.record})
 }
 
 // accountOf returns the account of the places in the last directory of a way.
@@ -106,11 +111,9 @@ func exceeds(figure int64, rise, limit uint64) bool {
 // changed yet, and its way and number never do.
 func (t *task) approveChange(i *inode) meta.Code {
 	t.bill.disturbed.addCovering(i)
-	anybodyWatches := t.ledger.watches.rows.count > 0
-	if anybodyWatches && !i.isOrphan() {
-		t.bill.events = append(t.bill.events, changeOf(i))
-	}
-	needsJob := anybodyWatches && i.links > 1
+	// An orphan's concerns no feed, since it has no way and no feed of its own.
+	t.bill.announce(meta.EventChanged, i)
+	needsJob := t.ledger.watches.rows.count > 0 && i.links > 1
 	if needsJob {
 		echoes, inReach := t.echoesOf(i)
 		t.bill.events = append(t.bill.events, echoes...)

@@ -16,8 +16,10 @@ const (
 	eventTable     = 'c'
 	directoryTable = 'd'
 	entryTable     = 'e'
+	pageTable      = 'f'
 	globalsTable   = 'g'
 	handleTable    = 'h'
+	auditTable     = 'i'
 	jobTable       = 'j'
 	cacheTable     = 'k'
 	leaseTable     = 'l'
@@ -164,9 +166,12 @@ func (a *arena) eventKey(feed, sequence uint64) []byte {
 // successor returns the least key that is greater than a given one.
 func (a *arena) successor(key []byte) []byte { return a.claim(a.room().raw(key).byte(0)) }
 
+// isOneGroup says that a table is scanned across its numbers.
+func isOneGroup(table byte) bool { return table == trashTable || table == pageTable }
+
 // groupOf returns how the keys begin that can be scanned together with a given one.
 func groupOf(key []byte) []byte {
-	if key[0] == trashTable {
+	if isOneGroup(key[0]) {
 		return key[:1]
 	}
 	return key[:stemBytes]
@@ -175,7 +180,7 @@ func groupOf(key []byte) []byte {
 // groupEnd returns the least key above the group of a given one.
 func (a *arena) groupEnd(key []byte) []byte {
 	number := binary.BigEndian.Uint64(key[1:])
-	if number+1 == 0 || key[0] == trashTable {
+	if number+1 == 0 || isOneGroup(key[0]) {
 		return []byte{key[0] + 1}
 	}
 	return a.key(key[0], number+1, "")

@@ -117,7 +117,7 @@ func (t *task) alterWay(w way, first int, alter func(*inode)) {
 // billRemoval adds to the bill what remove will do.
 func (t *task) billRemoval(i *inode) {
 	t.bill.files--
-	t.bill.announce(meta.EventRemoved, i.number, i.way, i.name)
+	t.bill.announce(meta.EventRemoved, i)
 	if i.links <= 1 && t.opened(i.number).handles == 0 {
 		t.bill.destroy(&i.node)
 	}

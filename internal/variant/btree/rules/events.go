@@ -16,10 +16,21 @@ type event struct {
 	isEcho bool
 	// carriesTree says that it is the departure of a directory, with whatever links lie beneath that.
 	carriesTree bool
+
+	// The rest is for the audit log.
+
+	isPlaceless bool
+	// subject is the inode that the write goes on to change, and former its record before that, or nil if it is new.
+	subject *inode
+	former  []byte
 }
 
-func changeOf(i *inode) event {
-	return event{kind: meta.EventChanged, inode: i.number, way: i.way, name: i.name, isOfDirectory: i.isDirectory()}
+// eventOf returns one at the place by which an inode came. The write must not have saved that yet.
+func eventOf(kind meta.EventKind, i *inode) event {
+	ev := event{kind: kind, inode: i.number, way: i.way, name: i.name, isPlaceless: i.isOrphan(), subject: i, former: i.record}
+	ev.isOfDirectory = kind == meta.EventChanged && i.isDirectory()
+	ev.carriesTree = kind == meta.EventMovedFrom && i.isDirectory()
+	return ev
 }
 
 // echoesOf returns a shared file's change at each of its other places (§12). It returns none,
@@ -64,39 +75,61 @@ func (ev *event) appendPath(e encoder, depth int) encoder {
 	return e.rest(ev.name)
 }
 
+// home returns the directory of the event's place.
+func (ev *event) home() uint64 {
+	if len(ev.way) == 0 {
+		return meta.Root
+	}
+	return ev.way.last().number
+}
+
+// particulars are what an event tells of its request, beside the operation and the flags.
+type particulars struct {
+	detail uint64
+	term   int64
+	text   string
+}
+
+func (e encoder) particulars(p particulars) encoder {
+	return e.uint(p.detail).int(p.term).string(p.text)
+}
+
+func (t *task) feedParticulars() (p particulars) {
+	switch t.Op {
+	case meta.OpSetAttr, meta.OpClose:
+		p.detail = bit(uint64(t.Set), t.Op == meta.OpSetAttr || t.has(meta.AndSet))
+	case meta.OpSetXattr, meta.OpRemoveXattr, meta.OpHold, meta.OpUnhold:
+		p.text = t.Name
+	case meta.OpRename:
+		if t.has(meta.AndRetain) {
+			p.detail = uint64(t.RetainMode)
+			p.term = t.Until
+		}
+		if t.has(meta.AndHold) {
+			p.text = t.Name
+		}
+	case meta.OpRetain, meta.OpMakeVault:
+		p.detail = uint64(t.RetainMode)
+		p.term = int64(t.Period)
+		if t.Op == meta.OpRetain && !t.has(meta.Default) {
+			p.term = t.Until
+		}
+	}
+	return p
+}
+
 // eventBody appends the body of one of the write's events.
 func (t *task) eventBody(e encoder, ev *event) encoder {
 	op := t.Op
-	var detail uint64
-	var term int64
-	var text string
-	switch op {
-	case meta.OpSetAttr, meta.OpClose:
+	if op == meta.OpClose {
 		op = meta.OpSetAttr
-		detail = uint64(t.Set)
-	case meta.OpSetXattr, meta.OpRemoveXattr, meta.OpHold, meta.OpUnhold:
-		text = t.Name
-	case meta.OpRename:
-		if t.has(meta.AndRetain) {
-			detail = uint64(t.RetainMode)
-			term = t.Until
-		}
-		if t.has(meta.AndHold) {
-			text = t.Name
-		}
-	case meta.OpRetain, meta.OpMakeVault:
-		detail = uint64(t.RetainMode)
-		term = int64(t.Period)
-		if op == meta.OpRetain && !t.has(meta.Default) {
-			term = t.Until
-		}
 	}
 	flags := t.Flags & (meta.Override | meta.Default)
 	if t.ledger.jobs.Has(ev.inode) || ev.carriesTree && !t.ledger.jobs.IsEmpty() {
 		flags |= meta.Missed
 	}
 	e = e.byte(byte(ev.kind)).int(t.now).string(t.Caller.Name).id(t.Caller.UID).uint(ev.inode)
-	return e.byte(byte(op)).uint(uint64(flags)).uint(detail).int(term).string(text)
+	return e.byte(byte(op)).uint(uint64(flags)).particulars(t.feedParticulars())
 }
 
 // A post is what announcing some events will do.
@@ -135,10 +168,6 @@ func (t *task) address(events []event, appendBody func(encoder, *event) encoder)
 	}
 	for i := range events {
 		ev := &events[i]
-		home := meta.Root
-		if len(ev.way) > 0 {
-			home = ev.way.last().number
-		}
 		var concerned [classes]int
 		for depth := range len(ev.way) + int(bit(1, ev.isOfDirectory)) {
 			directory := ev.inode
@@ -153,7 +182,7 @@ func (t *task) address(events []event, appendBody func(encoder, *event) encoder)
 				if concerned[class] > meta.MaxFeeds {
 					p.letters = append(p.letters, letter{directory, class, nil})
 				} else if !told[w.feed] && ev.way[depth:].allows(&w.user, mayRead|maySearch) {
-					record := t.claim(ev.appendPath(appendBody(t.room(), ev).uint(home), depth))
+					record := t.claim(ev.appendPath(appendBody(t.room(), ev).uint(ev.home()), depth))
 					p.letters = append(p.letters, letter{directory, class, record})
 					p.bytes += len(record)
 					if told != nil {
@@ -240,7 +269,7 @@ func (t *task) putJob(file *inode) {
 	j := t.jobOf(file.number)
 	j.again = j.position != backlink{}
 	j.origin = backlink{file.directory, file.name}
-	j.body = t.claim(t.eventBody(t.room(), new(changeOf(file))))
+	j.body = t.claim(t.eventBody(t.room(), new(eventOf(meta.EventChanged, file))))
 	t.saveJob(file.number, j)
 }
 

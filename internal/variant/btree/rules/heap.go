@@ -76,6 +76,19 @@ func (a *agenda) takeDue(due []variant.Timer, leaseTime uint64) []variant.Timer 
 	return due
 }
 
+// takeEarly moves some timers of the earliest bin to an empty slice, without putting that bin in order. The agenda is not empty.
+func (a *agenda) takeEarly(early []variant.Timer) []variant.Timer {
+	a.binFresh()
+	a.order.settle()
+	first := a.bin(0)
+	for ; len(early) < cap(early) && first.len() > 0; a.count-- {
+		early = append(early, first.timers[first.len()-1])
+		first.cutLast()
+	}
+	a.dropIfEmpty(0)
+	return early
+}
+
 // sweep comes to another timer each time, and removes it unless it is wanted. The agenda is not empty.
 func (a *agenda) sweep(isWanted func(variant.Timer) bool) {
 	if a.order.len() == 0 {
@@ -109,20 +122,28 @@ func (h *heap) len() int { return len(h.timers) }
 
 func (h *heap) push(timer variant.Timer) { h.timers = append(h.timers, timer) }
 
-// hasDue settles the heap.
-func (h *heap) hasDue(leaseTime uint64) bool {
+func (h *heap) settle() {
 	for ; h.settled < h.len(); h.settled++ {
 		timer := h.timers[h.settled]
 		h.timers[h.rise(h.settled, timer.Deadline)] = timer
 	}
+}
+
+// hasDue settles the heap.
+func (h *heap) hasDue(leaseTime uint64) bool {
+	h.settle()
 	return h.len() > 0 && h.timers[0].Deadline <= leaseTime
+}
+
+func (h *heap) cutLast() {
+	h.timers = h.timers[:h.len()-1]
+	h.settled = min(h.settled, h.len())
 }
 
 func (h *heap) remove(i int) {
 	last := h.len() - 1
 	moved := h.timers[last]
-	h.timers = h.timers[:last]
-	h.settled = min(h.settled, last)
+	h.cutLast()
 	if i < h.settled {
 		i = h.rise(h.sink(i, moved.Deadline), moved.Deadline)
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"ledgerline/internal/core/variant"
+	"ledgerline/meta"
 )
 
 func TestAnAgendaGivesEachTimerOnceAndInOrder(t *testing.T) {
@@ -45,5 +46,21 @@ func TestAnAgendaGivesEachTimerOnceAndInOrder(t *testing.T) {
 		if a.count != len(want) {
 			t.Fatalf("at %d it counts %d timers, want %d", now, a.count, len(want))
 		}
+	}
+}
+
+func TestAStandbyDropsEndedTimersAndKeepsTheOthers(t *testing.T) {
+	const leases, ended = 1000, 10 * binMillis
+	l := NewLedger()
+	for number := uint64(1); number <= leases; number++ {
+		l.setLease(number, lease{inode: number, session: 1, mode: meta.Shared, deadline: number})
+	}
+	for number := uint64(1); number < ended; number++ {
+		l.setLease(number, lease{})
+	}
+	l.timers.dropLapsed()
+	left := l.timers.waiting.takeDue(make([]variant.Timer, 0, leases), leases)
+	if len(left) != leases-ended+1 || left[0].ID != ended {
+		t.Errorf("%d timers are left, from %v on", len(left), left[:min(len(left), 1)])
 	}
 }

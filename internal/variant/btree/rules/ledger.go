@@ -20,6 +20,7 @@ import (
 // Any of them may be called in any order, since a resync brings a lease before its session.
 type Ledger struct {
 	globals    globals
+	audit      auditRecord
 	sessions   table[uint64, session]
 	handles    table[handleKey, handle]
 	leases     table[uint64, lease]

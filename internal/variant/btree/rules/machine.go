@@ -80,7 +80,7 @@ func NewMachine(tree *store.Tree, ledger *Ledger, config Config, leaseTime uint6
 	m.forecast.secret = [2]uint64{g.word(), g.word()}
 	m.forecast.planning = map[chan struct{}]uint64{}
 	// Only plans see this moment, and the newest rules make them fetch the most.
-	m.desk.open(&m.overlay, &view{moment: moment{rules: meta.NewestRules, globals: ledger.globals, leaseTime: leaseTime, trashFront: m.trashFront, history: ledger.endRound()}})
+	m.desk.open(&m.overlay, &view{moment: moment{rules: meta.NewestRules, globals: ledger.globals, audit: ledger.audit, leaseTime: leaseTime, trashFront: m.trashFront, history: ledger.endRound()}})
 	m.schedule = schedule{clerk: m.newTask(applying), minAhead: config.MinAhead}
 	for range config.Lanes {
 		m.schedule.lanes = append(m.schedule.lanes, &lane{task: m.newTask(applying)})
@@ -143,7 +143,7 @@ func (m *Machine) Apply(round *variant.Round, given variant.Plan, now time.Durat
 		}
 	}
 	// While the round runs, the ledger is read as it stands and any number may be an inode's.
-	during := &moment{tick: tick(round.Number + 1), rules: round.Rules, now: round.WallTime, leaseTime: round.LeaseTime}
+	during := &moment{tick: tick(round.Number + 1), rules: round.Rules, now: round.WallTime, leaseTime: round.LeaseTime, audit: m.ledger.audit}
 	during.globals = globals{base: math.MaxUint64, leap: m.ledger.globals.leap}
 	m.schedule.eachTask(func(t *task) { t.moment = during })
 	m.seed = round.Seed
@@ -157,7 +157,7 @@ func (m *Machine) Apply(round *variant.Round, given variant.Plan, now time.Durat
 	oldMoves := m.moves
 	oldArrivals := m.arrivals.count
 	m.execute(round, p, out)
-	m.report.tables(m.ledger, oldGlobals)
+	m.report.tables(m.ledger, oldGlobals, during.audit)
 	m.moves.reportSince(oldMoves, &m.report)
 	m.arrivals.reportSince(oldArrivals, &m.report)
 	out.Fetches += int(m.fetches.Swap(0))
@@ -169,6 +169,7 @@ func (m *Machine) Apply(round *variant.Round, given variant.Plan, now time.Durat
 // publish reports the edits of the round that has ended, leaves them to be filed, and returns its view.
 func (m *Machine) publish(end moment) *view {
 	end.globals = m.ledger.globals
+	end.audit = m.ledger.audit
 	end.moves = m.moves
 	end.arrivals = m.arrivals
 	end.hasJobs = !m.ledger.jobs.IsEmpty()
@@ -222,6 +223,7 @@ func (m *Machine) execute(round *variant.Round, p *plan, out *variant.Results) {
 	}
 	m.schedule.run(round.Writes, p.stocks, m.ledger.globals.base)
 	m.ledger.globals.base += uint64(len(round.Writes))
+	clerk.putPages()
 }
 
 func (t *task) genesis() {

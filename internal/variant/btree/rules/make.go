@@ -72,7 +72,7 @@ func (t *task) bear(b birth) meta.Code {
 	t.bill.addedBytes = b.child.charge()
 	t.bill.needRoom(t.Caller.UID)
 	t.bill.disturbed.add(b.parent.number)
-	t.bill.announce(meta.EventCreated, b.child.number, b.way, b.name)
+	t.bill.announceAt(meta.EventCreated, b.child, b.place)
 	code := t.approve(t.accountOf(b.way))
 	if code != meta.OK {
 		return code
@@ -208,7 +208,7 @@ func (link) run(t *task) meta.Code {
 	t.bill.needRoom(t.Caller.UID)
 	t.bill.disturbed.add(p.directory().number)
 	t.bill.disturbed.addCovering(i)
-	t.bill.announce(meta.EventCreated, i.number, p.way, p.name)
+	t.bill.announceAt(meta.EventCreated, i, p)
 	code = t.approve(t.accountOf(p.way))
 	if code != meta.OK {
 		return code

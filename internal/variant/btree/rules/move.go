@@ -273,9 +273,8 @@ func (m move) checkRetaining() meta.Code {
 
 func (m move) approveBill() meta.Code {
 	announce := func(i *inode, to place) {
-		departure := event{kind: meta.EventMovedFrom, inode: i.number, way: i.way, name: i.name, carriesTree: i.isDirectory()}
-		m.bill.events = append(m.bill.events, departure)
-		m.bill.announce(meta.EventMovedTo, i.number, to.way, to.name)
+		m.bill.announce(meta.EventMovedFrom, i)
+		m.bill.announceAt(meta.EventMovedTo, i, to)
 		carried := i.retention
 		if m.has(meta.AndRetain) {
 			carried = m.wantedRetention()

@@ -61,6 +61,9 @@ var operations = [meta.LastOp + 1]operation{
 	meta.OpCache:          takeCache{},
 	meta.OpRenewCache:     renewCache{},
 	meta.OpReleaseCache:   releaseCache{},
+	meta.OpAudit:          readAudit{},
+	meta.OpSetAudit:       setAudit{},
+	meta.OpTrimAudit:      trimAudit{},
 }
 
 // A pace says how freely a write can be moved within its round.

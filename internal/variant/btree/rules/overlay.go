@@ -18,8 +18,9 @@ type tick uint64
 
 const (
 	overlayShardBits = 12
-	// trashShard has that table and no other, so its keys are in order across deadlines.
+	// These have one table each and no other, so its keys are in order across their numbers.
 	trashShard = 1 << overlayShardBits
+	pageShard  = trashShard + 1
 )
 
 // The overlay has the tree's records that recent rounds have changed, in each version that a view may need.
@@ -29,7 +30,7 @@ const (
 // share a shard, where they are put in order once somebody lists them.
 type overlay struct {
 	versions  versions
-	shards    [trashShard + 1]overlayShard
+	shards    [pageShard + 1]overlayShard
 	scatter   scatterer
 	hash      func(key []byte) uint64
 	forgotten atomic.Uint64
@@ -48,8 +49,11 @@ type overlayShard struct {
 }
 
 func (o *overlay) shardOf(k sortKey) *overlayShard {
-	if k.lead>>56 == trashTable {
+	switch k.lead >> 56 {
+	case trashTable:
 		return &o.shards[trashShard]
+	case pageTable:
+		return &o.shards[pageShard]
 	}
 	return &o.shards[o.scatter.of(k.number+k.lead>>56<<48, overlayShardBits)]
 }
@@ -76,7 +80,7 @@ func sortKeyOf(key []byte) sortKey {
 }
 
 func (k sortKey) isOf(group sortKey) bool {
-	return k.lead>>56 == group.lead>>56 && (k.number == group.number || k.lead>>56 == trashTable)
+	return k.lead>>56 == group.lead>>56 && (k.number == group.number || isOneGroup(byte(k.lead>>56)))
 }
 
 // seek locks a key's shard, and returns the position that the key has or would have.

@@ -78,6 +78,9 @@ func (t *task) purgeHandle(key handleKey) (cost int) {
 	}
 	if c.deposit != nil {
 		t.drawNumber()
+		if t.audit.mode != meta.AuditOff {
+			t.record(new(closingEvent(c.deposit)), meta.OK)
+		}
 		t.stamp(c.deposit)
 		c.deposit.abandon()
 		t.save(c.deposit)

@@ -110,6 +110,7 @@ func (setQuota) run(t *task) meta.Code {
 	a.exists = true
 	a.fileLimit = t.Files
 	a.byteLimit = t.Size
+	t.bill.announce(meta.EventOrdered, i)
 	t.ledger.setAccount(i.number, a)
 	return meta.OK
 }
@@ -133,6 +134,7 @@ func (op setUsage) run(t *task) meta.Code {
 	}
 	a.files = int64(t.Files)
 	a.bytes = int64(t.Size)
+	t.bill.announce(meta.EventOrdered, i)
 	t.ledger.setAccount(i.number, a)
 	return meta.OK
 }
@@ -152,6 +154,7 @@ func (setShares) run(t *task) meta.Code {
 		return meta.NotPermitted
 	}
 	t.ledger.shares.set(strings.Clone(t.Name), uint64(t.Limit), t.Limit > 1)
+	t.bill.order(0)
 	return meta.OK
 }
 
@@ -162,6 +165,7 @@ func (setLongestTerm) run(t *task) meta.Code {
 		return meta.NotPermitted
 	}
 	t.ledger.globals.longestTermSeconds = t.Period
+	t.bill.order(0)
 	return meta.OK
 }
 
@@ -171,6 +175,7 @@ func (r revoke) run(t *task) meta.Code {
 	if !t.isOperator() {
 		return meta.NotPermitted
 	}
+	t.bill.order(0)
 	c := t.ledger.clients[t.Name]
 	if c == nil {
 		return meta.OK

@@ -33,6 +33,8 @@ const (
 	cacheSection
 	historySection
 	arrivalsSection
+	auditSection
+	pageSection
 )
 
 // The extras of attributes.
@@ -51,9 +53,18 @@ const (
 func (t *task) perform() meta.Code {
 	start := len(t.reply)
 	t.reply = t.reply.byte(byte(meta.OK))
-	code := meta.LeaseLost
-	if t.passesFence() {
+	isLogOn := t.audit.mode != meta.AuditOff
+	var code meta.Code
+	switch {
+	case isLogOn && t.meetsFullBacklog():
+		code = meta.AuditFull
+	case !t.passesFence():
+		code = meta.LeaseLost
+	default:
 		code = operations[t.Op].run(t)
+	}
+	if isLogOn || t.Op == meta.OpSetAudit || t.Op == meta.OpTrimAudit {
+		t.recordAnswer(code)
 	}
 	if code != meta.OK {
 		t.reply = t.reply[:start].byte(byte(code))
@@ -128,10 +139,12 @@ func (t *task) listPlainFile(directory uint64, name, value []byte) (isPlain bool
 		extras |= extraDigest
 		d.take(uint64(len(meta.Digest{})))
 	}
+	locator := len(value) - len(d.rest)
 	if parts&partLocator != 0 {
 		extras |= extraLocator
 		d.bytes()
 	}
+	xattrs := len(value) - len(d.rest)
 	if parts&partSmallXattrs != 0 {
 		extras |= extraXattrs
 		d.uint()
@@ -141,6 +154,10 @@ func (t *task) listPlainFile(directory uint64, name, value []byte) (isPlain bool
 	const links = 1
 	e = e.byte(value[0]).short(value, owners, size).byte(links).short(value, size, times).uint(directory)
 	e = e.short(value, age, owners).short(value, times, contents).byte(extras)
+	if locator < xattrs && t.withholdsLocators() {
+		e = e.raw(value[contents:locator]).bytes(withheldLocator)
+		contents = xattrs
+	}
 	t.reply = e.raw(value[contents : len(value)-len(d.rest)]).withLength(start)
 	return true
 }
@@ -185,6 +202,8 @@ func (t *task) appendAttributes(e encoder, i *inode, listedName []byte) encoder 
 	digest, locator := t.shownContents(i, listedName == nil)
 	if t.omitsLocators() {
 		locator = nil
+	} else if len(locator) > 0 && t.withholdsLocators() {
+		locator = withheldLocator
 	}
 	showsDefault := i.hasDefault() && !i.isDraft
 	xattrs := i.small.count + i.largeCount

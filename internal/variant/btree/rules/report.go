@@ -119,11 +119,14 @@ func (r *report) continuedRetries(l *Ledger) {
 }
 
 // tables reports every other row that the round has changed.
-func (r *report) tables(l *Ledger, oldGlobals globals) {
+func (r *report) tables(l *Ledger, oldGlobals globals, oldAudit auditRecord) {
 	r.continuedRetries(l)
 	r.retractFleeting(l)
 	if l.globals != oldGlobals {
 		reportRow(r, r.key.byte(globalsTable), l.globals, encoder.globals)
+	}
+	if l.audit != oldAudit {
+		reportRow(r, r.key.byte(auditTable), l.audit, encoder.auditRecord)
 	}
 	eachChange(&l.accounts, func(directory uint64, _, latest account) {
 		reportRow(r, r.key.stem(accountTable, directory), latest, encoder.account)

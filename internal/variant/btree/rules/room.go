@@ -94,5 +94,8 @@ func (setGauge) run(t *task) meta.Code {
 		return meta.NotPermitted
 	}
 	t.ledger.setGauge(gaugeKey{uint64(t.Mode), t.At}, int64(t.Size))
+	if t.Mode != meta.GaugeRoom {
+		t.bill.order(0)
+	}
 	return meta.OK
 }

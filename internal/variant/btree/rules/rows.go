@@ -77,6 +77,8 @@ func (l *Ledger) absorb(change record.Change) {
 		l.globals = row(change, decodeGlobals)
 	case handleTable:
 		l.setHandle(handleKey{key.be64(), key.be64()}, row(change, decodeHandle))
+	case auditTable:
+		l.audit = row(change, decodeAuditRecord)
 	case jobTable:
 		l.setJob(key.be64(), !change.Deleted)
 	case leaseTable:

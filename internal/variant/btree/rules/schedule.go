@@ -54,6 +54,8 @@ type ticket struct {
 	// reply is nil until the write has run.
 	reply []byte
 	bill  bill
+	// trail is set only for a write that has run ahead.
+	trail []byte
 }
 
 func (s *schedule) run(writes []meta.Call, stocks []stock, base uint64) {
@@ -197,10 +199,12 @@ func (s *schedule) chooseLane(directories [2]uint64) *lane {
 func (s *schedule) runAhead(_ int, l *lane) {
 	t := l.task
 	t.reply = t.reply[:0]
+	t.trail = t.trail[:0]
 	for _, position := range l.positions {
 		s.begin(t, position)
-		start := len(t.reply)
+		start, trailStart := len(t.reply), len(t.trail)
 		t.perform()
+		s.tickets[position].trail = t.trail[trailStart:]
 		s.tickets[position].reply = t.reply[start:]
 		s.tickets[position].bill = t.bill
 		s.tickets[position].bill.rises = slices.Clone(t.bill.rises)
@@ -241,6 +245,7 @@ func (s *schedule) takeTurn(position int) {
 		done.bill = t.bill
 	} else {
 		t.freeRetries()
+		t.trail = t.trail.raw(done.trail)
 	}
 	t.pay(&done.bill)
 	if t.keepsAnswer(meta.Code(done.reply[0]), terms) {

@@ -25,8 +25,13 @@ func (t *task) passesFence() bool {
 	if t.Lease == 0 {
 		return true
 	}
-	isFenced := t.Op >= meta.OpCreate && t.Op <= meta.OpUnhold || t.Op == meta.OpMakeVault || t.Op == meta.OpClose && t.has(meta.AndSet)
+	isFenced := t.changesNamespace() || t.Op == meta.OpMakeVault
 	return !isFenced || t.ownLease().mode != 0
+}
+
+// changesNamespace says that the call is a write of §8, Retain, Hold, Unhold, or a Close with AndSet.
+func (t *task) changesNamespace() bool {
+	return t.Op >= meta.OpCreate && t.Op <= meta.OpUnhold || t.Op == meta.OpClose && t.has(meta.AndSet)
 }
 
 type openSession struct{ ofLedger }
@@ -106,10 +111,14 @@ func (open) run(t *task) meta.Code {
 	case t.LeaseMode != 0:
 		code = t.mayGrant(i)
 	}
-	if code == meta.OK {
-		t.open(i)
+	if code != meta.OK {
+		return code
 	}
-	return code
+	if t.audit.mode == meta.AuditOpens && i.isRegular() {
+		t.bill.announce(meta.EventOpened, i)
+	}
+	t.open(i)
+	return meta.OK
 }
 
 // open gives the session a handle, and a lease if it asks for one, and appends
@@ -229,6 +238,7 @@ func (closeHandle) changeInode(t *task, c closing) meta.Code {
 		t.bill.destroy(&c.doomed.node)
 		return t.approve(c.doomed.account)
 	case c.deposit != nil:
+		t.bill.events = append(t.bill.events, closingEvent(c.deposit))
 		t.restamp(c.deposit)
 	}
 	return meta.OK

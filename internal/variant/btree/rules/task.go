@@ -14,6 +14,8 @@ type moment struct {
 	globals   globals
 	now       int64
 	leaseTime uint64
+	// While a round runs, audit is the record with which it began.
+	audit auditRecord
 	// hasJobs, moves, arrivals and trashFront are set only at the end of a round.
 	hasJobs    bool
 	moves      moveHistory
@@ -71,6 +73,8 @@ type task struct {
 	number   uint64
 	position uint32
 	bill     bill
+	// trail has events for the audit log, each after its length. The clerk's gathers those of the whole round.
+	trail encoder
 	// edits has an entry for each record that the task was the first in the round to change.
 	edits []*edit
 }

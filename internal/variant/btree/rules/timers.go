@@ -1,7 +1,6 @@
 package rules
 
 import (
-	"math"
 	"time"
 
 	"ledgerline/internal/core/variant"
@@ -49,7 +48,12 @@ func (ts *timers) setClock(leaseTime uint64, now time.Duration) {
 // dropLapsed does in a standby what firing does in a machine, lest a new machine find the heap full of ended timers.
 func (ts *timers) dropLapsed() {
 	for metCurrent := false; !metCurrent && ts.waiting.count > 0; {
-		for _, timer := range ts.takeDue(make([]variant.Timer, 0, warmBatch), math.MaxUint64) {
+		early := ts.waiting.takeEarly(make([]variant.Timer, 0, warmBatch))
+		for _, timer := range early {
+			ts.ledger.leases.rows.warm(timer.ID)
+			ts.ledger.sessions.rows.warm(timer.ID)
+		}
+		for _, timer := range early {
 			if ts.isCurrent(timer) {
 				ts.waiting.push(timer)
 				metCurrent = true

@@ -194,6 +194,7 @@ func (op dropTrash) run(t *task) meta.Code {
 	r, code := op.find(t)
 	if code == meta.OK {
 		t.drop(t.trashPosition(), &r)
+		t.bill.order(r.inode.number)
 	}
 	return code
 }

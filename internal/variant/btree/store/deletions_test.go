@@ -28,6 +28,19 @@ func TestAWhollyDeletedBranchIsHollowHoweverFewItsRecords(t *testing.T) {
 	}
 }
 
+func TestTrimmedAuditPagesDoNotKeepTheirRoom(t *testing.T) {
+	const pages = 24
+	var trimmed record.Batch
+	for sequence := range byte(pages) {
+		trimmed.Delete([]byte{pageTable, 0, 0, 0, 0, 0, 0, 0, sequence})
+	}
+	c := contents{buffer: adopt(trimmed)}
+	c.push(&extent{records: pages, leafBlocks: 3 * pages})
+	if !c.isSwollen() {
+		t.Errorf("a branch of trimmed pages waits for a load, and has only %.2f", c.load())
+	}
+}
+
 func TestAQueryPassesFewOfTheDeletionsThatWaitForADrain(t *testing.T) {
 	const deletions, few = 5000, 300
 	tree := new(Tree)

@@ -1,6 +1,10 @@
 package store
 
-import "ledgerline/internal/core/record"
+import (
+	"math"
+
+	"ledgerline/internal/core/record"
+)
 
 // Handles, leases, retry records and sessions are half of all changes. Most are overwritten or deleted within seconds, and only
 // Scan ever reads them. So they lie loose, as the batches in which they came, and only what survives a merge of those is buffered.
@@ -67,12 +71,19 @@ func (t *Tree) gather() {
 	}
 }
 
-// gatherFor gathers if a range of keys, whose end may be nil, reaches into a loose table.
-func (t *Tree) gatherFor(start, end []byte) {
-	if len(start) > 0 && start[0] > 's' || len(end) > 0 && end[0] < 'h' {
-		return
+// firstLooseKey returns the least key of a loose table that is not below a given one, or nil if there is none.
+func firstLooseKey(start []byte) []byte {
+	var table int
+	if len(start) > 0 {
+		table = int(start[0])
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.gather()
+	if isLoose(byte(table)) {
+		return start
+	}
+	for ; table <= math.MaxUint8; table++ {
+		if isLoose(byte(table)) {
+			return []byte{byte(table)}
+		}
+	}
+	return nil
 }

@@ -53,6 +53,7 @@ func (c *contents) load() float64 {
 
 // isHollow says that a listing would pass over more deleted records here than it finds. A row of such
 // branches would make one request cost any amount, so they do not wait. Nobody lists sessions' records.
+// Audit pages are so large that their deletions would never add up to a load, and their room never come free.
 func (c *contents) isHollow() bool {
 	const fewDeletions = 512
 	if c.buffer.deletions == 0 {
@@ -72,7 +73,7 @@ func (c *contents) isHollow() bool {
 		return false
 	}
 	stem := c.buffer.stem
-	return len(stem) == 0 || isFiltered(stem) || stem[0] == backlinkTable || stem[0] == trashTable
+	return len(stem) == 0 || isFiltered(stem) || stem[0] == backlinkTable || stem[0] == trashTable || stem[0] == pageTable
 }
 
 func (c *contents) isFull() bool {

@@ -11,6 +11,7 @@ import (
 // The tables that the store treats in a way of their own (spec/SPEC.md §2).
 const (
 	directoryTable = 'd'
+	pageTable      = 'f'
 	backlinkTable  = 'p'
 	parentTable    = 'q'
 	trashTable     = 't'
@@ -281,10 +282,27 @@ func (q *Query) answerRange(w *window) error {
 }
 
 // Scan yields the records from start up to but not including end (nil: no end) from the buffers
-// and the disk, past the caches. It reads more at a time the longer it goes on.
+// and the disk, past the caches. It gathers the loose changes only if it comes to their tables,
+// since the host's audit asks for a little of a range without an end at every checkpoint.
 func (t *Tree) Scan(start, end []byte, yield func(key, value []byte) bool) error {
+	loose := firstLooseKey(start)
+	if loose != nil && (end == nil || bytes.Compare(loose, end) < 0) {
+		more, err := t.scanBranches(start, loose, yield)
+		if err != nil || !more {
+			return err
+		}
+		t.mu.Lock()
+		t.gather()
+		t.mu.Unlock()
+		start = loose
+	}
+	_, err := t.scanBranches(start, end, yield)
+	return err
+}
+
+// scanBranches reads more at a time the longer it goes on. It reports whether yield wants more.
+func (t *Tree) scanBranches(start, end []byte, yield func(key, value []byte) bool) (more bool, err error) {
 	const firstRecords, maxWindows = 256, 8
-	t.gatherFor(start, end)
 	for step := 0; end == nil || bytes.Compare(start, end) < 0; step++ {
 		var windows []window
 		low := start
@@ -298,11 +316,11 @@ func (t *Tree) Scan(start, end []byte, yield func(key, value []byte) bool) error
 		}
 		reached, more, err := t.scanWindows(windows, yield)
 		if err != nil || !more {
-			return err
+			return false, err
 		}
 		start = reached
 	}
-	return nil
+	return true, nil
 }
 
 // scanWindows yields the records of adjacent windows, as far as the first that is stale.

@@ -10,8 +10,10 @@ const (
 	Events      = 'c'
 	Directories = 'd'
 	Entries     = 'e'
+	AuditPages  = 'f'
 	Globals     = 'g'
 	Handles     = 'h'
+	Audit       = 'i'
 	Jobs        = 'j'
 	Caches      = 'k'
 	Leases      = 'l'
@@ -36,7 +38,7 @@ const OwnerBytes = 9
 
 // OwnerOf returns what the keys of one scan have in common: the table and, unless that is gone through whole, the first number.
 func OwnerOf(key []byte) []byte {
-	if key[0] == Jobs || key[0] == Trash {
+	if key[0] == Jobs || key[0] == Trash || key[0] == AuditPages {
 		return key[:1]
 	}
 	return key[:OwnerBytes]

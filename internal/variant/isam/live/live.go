@@ -10,13 +10,14 @@ import (
 )
 
 // Letters lists the live tables.
-const Letters = "abghklmrsuvwz"
+const Letters = "abghiklmrsuvwz"
 
 // Tables has one writer at a time. Others may only call Table.At, Holders and Upcoming.
 //
 // Indexes and counts are always those of the rows, even where these break the specification's invariants.
 type Tables struct {
 	Globals    Table[struct{}, Globals]
+	Audit      Table[struct{}, Audit]
 	Accounts   Table[uint64, Account]
 	Gauges     Table[GaugeKey, int64]
 	Caches     Table[uint64, Cache]
@@ -52,6 +53,7 @@ type Tables struct {
 func New() *Tables {
 	t := &Tables{census: census{names: map[string]*tenant{}}}
 	define(t, &t.Globals, globalsForm, nil)
+	define(t, &t.Audit, auditForm, nil)
 	define(t, &t.Accounts, accountForm, nil)
 	define(t, &t.Gauges, gaugeForm, nil)
 	define(t, &t.Caches, cacheForm, t.cacheChanged)

@@ -20,11 +20,13 @@ type Globals struct {
 	Leap uint64
 }
 
-var globalsForm = form[struct{}, Globals]{
-	table:    field.Globals,
-	writeKey: func(*field.Writer, struct{}) {},
-	readKey:  func(*field.Reader) struct{} { return struct{}{} },
-	writeValue: func(w *field.Writer, g Globals) {
+// single is the form of a table that has one row.
+func single[V comparable](table byte, write func(*field.Writer, V), read func(*field.Reader) V) form[struct{}, V] {
+	return form[struct{}, V]{table, func(*field.Writer, struct{}) {}, func(*field.Reader) struct{} { return struct{}{} }, write, read}
+}
+
+var globalsForm = single(field.Globals,
+	func(w *field.Writer, g Globals) {
 		for _, n := range [...]uint64{g.Base, g.LongestTermSeconds, g.SessionCursor, g.RetryCursor, g.RetryTime, g.FeedCursor, g.JobCursor} {
 			w.Uint(n)
 		}
@@ -32,10 +34,38 @@ var globalsForm = form[struct{}, Globals]{
 			w.Uint(g.Leap)
 		}
 	},
-	readValue: func(r *field.Reader) Globals {
+	func(r *field.Reader) Globals {
 		return Globals{r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint()}
-	},
+	})
+
+// Audit is the one row with the audit log's settings and ends.
+type Audit struct {
+	Mode               meta.AuditMode
+	Limit, First, Next uint64
+	Archived           int64
+	Head               meta.Digest
 }
+
+// Exists reports whether the cell has ever had a log.
+func (a Audit) Exists() bool { return a.Next != 0 }
+
+// Encode writes the record's value.
+func (a Audit) Encode(w *field.Writer) {
+	w.Byte(byte(a.Mode))
+	w.Uint(a.Limit)
+	w.Uint(a.First)
+	w.Uint(a.Next)
+	w.Int(a.Archived)
+	w.Raw(a.Head[:])
+}
+
+var auditForm = single(field.Audit,
+	func(w *field.Writer, a Audit) { a.Encode(w) },
+	func(r *field.Reader) Audit {
+		a := Audit{Mode: meta.AuditMode(r.Byte()), Limit: r.Uint(), First: r.Uint(), Next: r.Uint(), Archived: r.Int()}
+		copy(a.Head[:], *r)
+		return a
+	})
 
 // numbered is the form of a table whose key is one number.
 func numbered[V comparable](table byte, write func(*field.Writer, V), read func(*field.Reader) V) form[uint64, V] {

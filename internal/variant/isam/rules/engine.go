@@ -77,6 +77,7 @@ func (e *Engine) Execute(round *variant.Round, given variant.Plan, out *variant.
 	v.leap = e.worker.leap
 	v.hasJobs = e.worker.hasJobs
 	v.trashFrom = e.worker.trashFrom
+	v.auditMode = e.live.Audit.Get(struct{}{}).Mode
 	e.latest.Store(v)
 	return v, nil
 }
@@ -253,7 +254,7 @@ func (e *Engine) reader(p *plan, query *store.Query, v *view) *reader {
 		query.Branch(&p.query)
 	}
 	r.use(p, query, v.epoch)
-	r.moment = moment{v.rules, v.now, v.leaseTime, &v.watched, v.leap, v.hasJobs, v.trashFrom}
+	r.moment = moment{v.rules, v.now, v.leaseTime, &v.watched, v.leap, v.hasJobs, v.trashFrom, v.auditMode}
 	r.planning = false
 	r.sharesPlan = false
 	return r
@@ -280,6 +281,7 @@ type view struct {
 	leap       uint64
 	hasJobs    bool
 	trashFrom  string
+	auditMode  meta.AuditMode
 }
 
 // mostReadPasses is low because each pass starts the read afresh. The last waits for its pages one by one.

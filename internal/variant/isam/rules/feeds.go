@@ -149,6 +149,7 @@ type event struct {
 
 // announce drafts an event about one inode at another's place.
 func (r *request) announce(kind meta.EventKind, about, at *found) {
+	r.sight(kind, about, at)
 	if len(r.live.Watched) > 0 {
 		r.address(&event{body: r.eventBody(kind, about), at: at.place}, at.way)
 	}
@@ -156,6 +157,7 @@ func (r *request) announce(kind meta.EventKind, about, at *found) {
 
 func announceChange(r *request) {
 	f := &r.subject
+	r.sight(meta.EventChanged, f, f)
 	if len(r.live.Watched) == 0 || f.isOrphan() {
 		return
 	}
@@ -218,7 +220,7 @@ func (r *request) hasJob(f *found) bool {
 	return mayHave && r.get(r.key(field.Jobs, f.inode, "")) != nil
 }
 
-func (r *request) eventBody(kind meta.EventKind, about *found) []byte {
+func (r *request) eventDetail() meta.EventDetail {
 	call := r.call
 	d := meta.EventDetail{Op: call.Op, Flags: call.Flags & (meta.Override | meta.Default)}
 	switch call.Op {
@@ -242,11 +244,16 @@ func (r *request) eventBody(kind meta.EventKind, about *found) []byte {
 	if call.Op == meta.OpRetain && !r.has(meta.Default) {
 		d.Term = call.Until
 	}
+	return d
+}
+
+func (r *request) eventBody(kind meta.EventKind, about *found) []byte {
+	d := r.eventDetail()
 	mayCarryLinks := kind == meta.EventMovedFrom && about.isDirectory()
 	if r.hasJobs && (mayCarryLinks || r.hasJob(about)) {
 		d.Flags |= meta.Missed
 	}
-	return r.encodeBody(kind, &call.Caller, about.inode, d)
+	return r.encodeBody(kind, &r.call.Caller, about.inode, d)
 }
 
 func (r *request) encodeBody(kind meta.EventKind, caller *meta.Caller, inode uint64, d meta.EventDetail) []byte {

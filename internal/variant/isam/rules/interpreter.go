@@ -86,6 +86,8 @@ type moment struct {
 	hasJobs bool
 	// trashFrom is a key below which the state has no trash record. The worker keeps that true too.
 	trashFrom string
+	// auditMode is that with which the round began, or for a read that which it left.
+	auditMode meta.AuditMode
 }
 
 // findings is what the column find leaves for the others.
@@ -190,6 +192,9 @@ func (r *request) takeEffect(op *operation) meta.Code {
 		answer = r.recall(op.disturbs)
 	}
 	if answer == carryOn {
+		for _, s := range r.draft.sightings {
+			r.record(s, meta.OK)
+		}
 		r.run(op.effects)
 		r.run(afterEveryWrite)
 	}
@@ -203,7 +208,7 @@ func (r *request) write() {
 	call := r.call
 	op := operationOf(call)
 	if call.Session == 0 || call.Op == meta.OpOpenSession {
-		r.interpret(op)
+		r.interpretWrite(op)
 		return
 	}
 	r.session = r.live.Sessions.Get(call.Session)
@@ -211,7 +216,7 @@ func (r *request) write() {
 	if answer == carryOn && call.Op.NeedsID() {
 		r.retry = r.live.Retries.Get(slotOf(call))
 		if continuesRetry(r, nil) {
-			if r.interpret(op) == meta.OK {
+			if r.interpretWrite(op) == meta.OK {
 				r.keepReply()
 			}
 			return
@@ -227,7 +232,7 @@ func (r *request) write() {
 		r.out.Byte(byte(answer))
 		return
 	}
-	answer = r.interpret(op)
+	answer = r.interpretWrite(op)
 	isKept := call.Op.NeedsID() && answer != meta.NeedsHeavy && answer != meta.PlaceNeeded && answer != meta.Cached
 	if isExcused {
 		isKept = answer == meta.OK && givesUp(r, nil)

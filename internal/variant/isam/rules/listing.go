@@ -70,16 +70,23 @@ func (r *request) copyPlainEntry(name, node []byte) bool {
 	p.Byte(byte(bit(digestExtra, parts&digestPart != 0) | bit(locatorExtra, parts&locatorPart != 0)))
 
 	contentsEnd := partsAt + int(bit(uint64(len(meta.Digest{})), parts&digestPart != 0))
-	if parts&locatorPart != 0 {
+	withholds := parts&locatorPart != 0 && r.withholdsLocators()
+	standInBytes := 0
+	if withholds {
+		standInBytes = 1 + len(withheldLocator)
+	} else if parts&locatorPart != 0 {
 		locatorBytes, lengthBytes := field.Number(node[contentsEnd:])
 		contentsEnd += lengthBytes + int(locatorBytes)
 	}
 	w := r.section(entryTag)
 	w.Bytes(name)
 	w.Raw(node[inodeAt:versionAt])
-	w.Uint(uint64(len(p.Bytes()) + contentsEnd - partsAt))
+	w.Uint(uint64(len(p.Bytes()) + contentsEnd - partsAt + standInBytes))
 	w.Raw(p.Bytes())
 	w.Raw(node[partsAt:contentsEnd])
+	if withholds {
+		w.Bytes(withheldLocator)
+	}
 	return true
 }
 

@@ -379,6 +379,7 @@ var operations = [meta.LastOp + 1]operation{
 			{all(flag(meta.IfClosed), asksTo(meta.Write), isMember, hasWriter, underRules8), meta.Conflict},
 			{outOf(live.HandleQuota), meta.NoSpace},
 		}, where(wantsLease, notGrantable)),
+		draft:   steps{only(all(recordsOpens, is(meta.TypeFile)), sightOpening)},
 		effects: steps{openSubject, only(wantsLease, grantLease)},
 		reply:   steps{attrSection, handleSection, only(wantsLease, leaseSection)},
 	},
@@ -404,17 +405,20 @@ var operations = [meta.LastOp + 1]operation{
 	meta.OpSetQuota: {
 		find:    steps{theSubject},
 		refuse:  join(operator, subject, clauses{{not(canHaveAccount), meta.Invalid}}),
+		draft:   steps{sightOrderForPlace},
 		effects: steps{setQuota},
 	},
 	meta.OpSetUsage: {
 		find:    steps{theSubject},
 		refuse:  join(operator, subject, clauses{{not(hasAccount), meta.Invalid}}),
+		draft:   steps{sightOrderForPlace},
 		effects: steps{setUsage},
 	},
-	meta.OpSetShares:      {refuse: operator, effects: steps{setShares}},
-	meta.OpSetLongestTerm: {refuse: operator, effects: steps{setLongestTerm}},
+	meta.OpSetShares:      {refuse: operator, draft: steps{sightOrder}, effects: steps{setShares}},
+	meta.OpSetLongestTerm: {refuse: operator, draft: steps{sightOrder}, effects: steps{setLongestTerm}},
 	meta.OpRevoke: {
 		refuse:  operator,
+		draft:   steps{sightOrder},
 		effects: steps{revokeSessions, revokeFeeds},
 		reply:   steps{only(leavesMore, moreSection)},
 	},
@@ -548,11 +552,11 @@ var operations = [meta.LastOp + 1]operation{
 	meta.OpDropTrash: {
 		find:    steps{only(byOperator, theTrashed)},
 		refuse:  join(operator, clauses{{not(isTrashed), meta.NotFound}}),
-		draft:   steps{only(wasDestroyed, doomSubject)},
+		draft:   steps{only(wasDestroyed, doomSubject), sightOrderForInode},
 		effects: steps{dropTrashed},
 		ahead:   steps{fetchTrashedXattrs},
 	},
-	meta.OpSetGauge: {refuse: operator, effects: steps{setGivenGauge}},
+	meta.OpSetGauge: {refuse: operator, draft: steps{only(not(setsRoom), sightOrder)}, effects: steps{setGivenGauge}},
 
 	// Cache leases (§21).
 
@@ -570,6 +574,26 @@ var operations = [meta.LastOp + 1]operation{
 	},
 	meta.OpRenewCache:   {effects: steps{renewCacheLeases}, reply: steps{renewedSection}},
 	meta.OpReleaseCache: {effects: steps{releaseCacheLeases}},
+
+	// The audit log (§22).
+
+	meta.OpAudit: {
+		refuse: where(flag(meta.WithDetails), clauses{
+			{not(byAdministrator), meta.NotPermitted},
+			{either(not(hasAuditRecord), either(cursorIsTrimmed, cursorIsAhead)), meta.CursorExpired},
+		}),
+		reply: steps{auditSection, only(flag(meta.WithDetails), pageSections)},
+		ahead: steps{only(flag(meta.WithDetails), pageSections)},
+	},
+	meta.OpSetAudit: {refuse: operator, effects: steps{setAudit, recordOrderForLog}},
+	meta.OpTrimAudit: {
+		refuse: join(operator, clauses{
+			{either(not(hasAuditRecord), cursorIsAhead), meta.Invalid},
+			{not(givesLeap), meta.VersionMismatch},
+		}),
+		effects: steps{trimAudit, only(flag(meta.Override), recordOrderForLog)},
+		reply:   steps{only(leavesMore, moreSection)},
+	},
 }
 
 // The rows that a flag or a field selects.

@@ -32,6 +32,8 @@ const (
 	cacheTag
 	historyTag
 	arrivalsTag
+	auditTag
+	pageTag
 )
 
 // The extras of attributes.
@@ -80,6 +82,9 @@ func (r *request) attributes(f *found, listedName []byte) []byte {
 	}
 	if len(locator) > 0 && !r.omitsLocators() {
 		extra(locatorExtra)
+		if r.withholdsLocators() {
+			locator = withheldLocator
+		}
 		w.Bytes(locator)
 	}
 	if f.kind == meta.TypeSymlink {
@@ -365,13 +370,13 @@ func (r *request) eventsFrom(sequence uint64) uint64 {
 	return sequence
 }
 
-// eventDetail is the runs of an event's fields that its detail section copies.
-type eventDetail struct {
+// detailRuns is the runs of an event's fields that its detail section copies.
+type detailRuns struct {
 	op                       meta.Op
 	numbers, text, directory []byte
 }
 
-func (r *request) detailSection(d eventDetail) {
+func (r *request) detailSection(d detailRuns) {
 	namesXattr := d.op == meta.OpSetXattr || d.op == meta.OpRemoveXattr
 	if namesXattr && r.hidesXattr(d.text) {
 		d.text = nil
@@ -384,7 +389,7 @@ func (r *request) detailSection(d eventDetail) {
 }
 
 // splitEvent cuts an event's record into the runs of fields that its two sections copy.
-func splitEvent(record []byte) (head []byte, detail eventDetail, path []byte) {
+func splitEvent(record []byte) (head []byte, detail detailRuns, path []byte) {
 	r := field.Reader(record)
 	r.Byte()  // kind
 	r.Int()   // time

@@ -180,6 +180,7 @@ func closeHandle(r *request) {
 	if !closingStamps(r, f) {
 		return
 	}
+	r.recordClosing()
 	r.stamp(f)
 	r.save(f)
 }

@@ -125,10 +125,6 @@ func (r *request) warmCells(call *meta.Call, known *foresight, number uint64) {
 	warm.String(call.Caller.Name)
 	r.changes.Warm(r.notes.hashesOf(known.noted))
 	r.sincePlan.WarmFilters(r.notes.hashesOf(known.noted))
-	for _, noted := range r.notes.answers[known.noted.from:known.noted.to] {
-		warm.Slice(noted.key)
-		warm.Slice(noted.value)
-	}
 	if known.inode != 0 && (touchesHandle(call) || call.Op == meta.OpUnlink) {
 		r.live.Openers.Warm(known.inode)
 	}

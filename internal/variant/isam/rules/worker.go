@@ -26,6 +26,7 @@ type writer struct {
 	// arena is only appended to, so what is in it lasts until the round ends.
 	arena field.Writer
 	batch record.Batch
+	audit auditing
 
 	// These belong to the write.
 	position uint32
@@ -54,6 +55,7 @@ type draft struct {
 	// doomed is the inode that it destroys, or whose last trash record it drops, or nil.
 	doomed         *found
 	deliveries     []delivery
+	sightings      []sighting
 	eventBytes     int
 	jobBody        []byte
 	addsLargeXattr bool
@@ -70,7 +72,7 @@ type draft struct {
 }
 
 func (d *draft) reset() {
-	*d = draft{deliveries: d.deliveries[:0], rises: d.rises[:0], pinnings: d.pinnings[:0]}
+	*d = draft{deliveries: d.deliveries[:0], sightings: d.sightings[:0], rises: d.rises[:0], pinnings: d.pinnings[:0]}
 }
 
 func (w *writer) bytesOf(s string) []byte {
@@ -91,6 +93,7 @@ func (r *request) apply(round *variant.Round, p *plan, out *variant.Results) {
 		r.genesis()
 	}
 	r.leap = r.globals.Leap
+	r.beginAuditing()
 	if underRules8(r, nil) && r.gauge(meta.GaugeSwitched, 0) == 0 {
 		r.setGauge(meta.GaugeSwitched, 0, max(r.now, 1))
 		r.setGauge(meta.GaugeSwitchedAt, 0, int64(r.leaseTime))
@@ -120,6 +123,7 @@ func (r *request) apply(round *variant.Round, p *plan, out *variant.Results) {
 		r.write()
 		out.Ends = append(out.Ends, len(r.out))
 	}
+	r.putPages()
 	r.globals.Base += uint64(len(round.Writes))
 	r.live.Globals.Set(struct{}{}, r.globals)
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"ledgerline/internal/core/variant"
+	"ledgerline/internal/variant/isam/warm"
 )
 
 // slabBlocks is the size of the buffers that queries share, and the most that one reads ahead.
@@ -117,6 +118,7 @@ func (q *Query) search(a *area, key []byte, hash uint64) (value []byte, settled 
 	if body == nil {
 		return nil, true
 	}
+	warm.Slice(body)
 	if a.filtered {
 		value, settled = findRow(body, key)
 	} else {
@@ -158,11 +160,18 @@ func (q *Query) Open(c *Cursor, start, end []byte, expectedRows int) {
 // Expect asks for the pages that such a cursor will probably want, without looking at their rows.
 func (q *Query) Expect(start, end []byte, expectedRows int) {
 	s := q.sectionOf(start)
-	s.warmRange(start)
 	for a := range s.searched() {
+		if a.resident != nil {
+			continue
+		}
 		first, last, blocks := a.pagesOf(start, end, s.shareOf(a, expectedRows))
-		if first <= last {
-			q.page(a, first, last, blocks)
+		if first > last {
+			continue
+		}
+		// The first page that is lacking asks for the rest of the run.
+		last = a.runFrom(first, last, min(blocks, slabBlocks)).last
+		for first <= last && q.page(a, first, last, blocks) != nil {
+			first++
 		}
 	}
 }
@@ -198,6 +207,11 @@ func (q *Query) page(a *area, page, last, blocks int) []byte {
 	body, asked := q.pages[id]
 	if body != nil {
 		return body
+	}
+	if kept := q.tables.shelf.get(id); kept != nil {
+		// The shelf may let it go before the query ends.
+		q.pages[id] = kept
+		return kept
 	}
 	if q.skimmer != nil {
 		return q.skimmer.page(a, page, last, blocks)
@@ -262,7 +276,9 @@ func (q *Query) fetch() error {
 			if err != nil {
 				return err
 			}
-			q.pages[pageID{r.area.id, page}] = body
+			id := pageID{r.area.id, page}
+			q.pages[id] = body
+			q.tables.shelf.offer(id, body)
 		}
 	}
 	return nil

@@ -87,6 +87,7 @@ type Tables struct {
 	onDisk    *savedCatalog
 	file      *pageFile
 	rowCache  *cache
+	shelf     *shelf
 	slabs     sync.Pool
 	nextArea  atomic.Uint64
 	residence allowances
@@ -155,6 +156,7 @@ func openIn(f folder, options variant.Options, schema Schema) (*Tables, error) {
 		toRewrite:    make(chan struct{}, 1),
 		stop:         make(chan struct{}),
 	}
+	t.shelf = newShelf(func() int { return memoryBytes/32 + t.residence.unclaimedBytes() })
 	t.room = sync.NewCond(&t.mu)
 	t.slabs.New = func() any { return new(options.Reader.Buffer(slabBlocks)) }
 	t.nextArea.Store(uint64(c.nextArea))
@@ -305,6 +307,16 @@ func (t *Tables) Close() error {
 type allowances struct {
 	mu   sync.Mutex
 	left []Residence
+}
+
+// unclaimedBytes is lent to the shelf.
+func (a *allowances) unclaimedBytes() (total int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, group := range a.left {
+		total += group.Bytes
+	}
+	return total
 }
 
 // claim reports whether so many bytes of a section may be resident. A negative number gives them back.

@@ -23,8 +23,10 @@ const (
 	Events       Table = 'c'
 	Directories  Table = 'd'
 	Entries      Table = 'e'
+	AuditPages   Table = 'f'
 	Globals      Table = 'g'
 	Handles      Table = 'h'
+	Audit        Table = 'i'
 	Jobs         Table = 'j'
 	CacheRecords Table = 'k'
 	Leases       Table = 'l'
@@ -71,8 +73,10 @@ var formats = [256]format{
 	Events:       {major: true, minorBytes: 8, scanned: true},
 	Directories:  {major: true, scanned: true},
 	Entries:      {major: true, scanned: true},
+	AuditPages:   {minorBytes: 8},
 	Globals:      {live: true},
 	Handles:      {major: true, minorBytes: 8, live: true},
+	Audit:        {live: true},
 	Jobs:         {major: true, live: true},
 	CacheRecords: {major: true, live: true},
 	Leases:       {major: true, live: true},

@@ -90,5 +90,13 @@ func (f *PlainFile) Times() []byte { return f.node[f.times:f.contents] }
 // Contents returns the digest and the locator, as far as the file has them.
 func (f *PlainFile) Contents() []byte { return f.node[f.contents:f.xattrs] }
 
+// Digest returns the first of those.
+func (f *PlainFile) Digest() []byte {
+	if f.Parts&HasDigest == 0 {
+		return nil
+	}
+	return f.Contents()[:len(meta.Digest{})]
+}
+
 // Xattrs returns how many there are, if the file has that part.
 func (f *PlainFile) Xattrs() uint64 { return ParseUint(f.node[f.xattrs:]) }

@@ -52,7 +52,7 @@ type Tables struct {
 type stripe struct {
 	sessions numbered[*session]
 	leases   numbered[lease]
-	// plain holds the globals, accounts, gauges, moves, cache records, watch records and ended feeds, and an empty value for each orphan.
+	// plain holds the globals, the audit record, accounts, gauges, moves, cache records, watch records and ended feeds, and an empty value for each orphan.
 	plain map[plainKey][]byte
 	// tenants needs no lock, since Fetch does not read it by the stripe's.
 	tenants numbered[tenants]

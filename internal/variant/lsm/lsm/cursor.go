@@ -21,6 +21,8 @@ type reading struct {
 	err    error
 	// readsAhead says that each cursor's next window is read while its present one is decoded.
 	readsAhead bool
+	// isLookup says that it uses kept blocks, and offers those that it reads.
+	isLookup bool
 
 	// The first used of the cursors have been placed. The others are kept for their buffers.
 	cursors []*cursor
@@ -176,7 +178,9 @@ func (r *reading) sift(runs []*run, from []byte, hash uint64) []*run {
 // begin reads the first blocks of all cursors in one batch, and moves each to its first record.
 func (r *reading) begin() {
 	for _, c := range r.cursors[:r.used] {
-		r.request(c)
+		if r.keptBlock(c) == nil {
+			r.request(c)
+		}
 	}
 	for _, c := range r.cursors[:r.used] {
 		if c.tables[0].file == nil {
@@ -291,6 +295,12 @@ func (r *reading) open(c *cursor) {
 		c.block++
 		return
 	}
+	kept := r.keptBlock(c)
+	if kept != nil {
+		c.rest = recordsOf(kept)
+		c.block++
+		return
+	}
 	r.request(c)
 	r.read()
 	page := t.marks[c.block].page
@@ -301,9 +311,20 @@ func (r *reading) open(c *cursor) {
 	if r.err != nil {
 		return
 	}
+	if r.isLookup {
+		r.disk.offer(t, c.block, block)
+	}
 	c.rest = recordsOf(block)
 	c.window = c.window[len(block):]
 	c.block++
+}
+
+// keptBlock returns a cursor's next block if that is kept and need not be taken from its window, or else nil.
+func (r *reading) keptBlock(c *cursor) []byte {
+	if !r.isLookup || len(c.window) > 0 {
+		return nil
+	}
+	return c.tables[0].keptBlock(c.block)
 }
 
 // request gives a cursor a window that has its next block, at the latest once the batch has been read.

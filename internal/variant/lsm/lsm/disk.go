@@ -32,13 +32,17 @@ type Disk struct {
 	// filterRoom is how many more bytes of filters may stay in memory. Only the tables of a tree's oldest run respect it.
 	// The runs in memory borrow from what is left.
 	filterRoom atomic.Int64
+	// blockRoom is how many more bytes the tables' kept blocks may take.
+	blockRoom   atomic.Int64
+	keepsBlocks atomic.Bool
 }
 
 // NewDisk returns the disk of a store's folder.
-func NewDisk(options variant.Options, filterBytes int64) *Disk {
+func NewDisk(options variant.Options, filterBytes, blockBytes int64) *Disk {
 	d := &Disk{dir: options.Dir, reader: options.Reader, writer: options.Writer, phase: options.Phase, syncFile: (*os.File).Sync}
 	d.pressure.shares = map[*Tree]float64{}
 	d.filterRoom.Store(filterBytes)
+	d.blockRoom.Store(blockBytes)
 	return d
 }
 

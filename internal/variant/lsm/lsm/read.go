@@ -5,6 +5,7 @@ import "bytes"
 // Get returns a copy of a key's value, or nil. The source may be nil, here and below.
 func (t *Tree) Get(source Source, key []byte) (value []byte, err error) {
 	r, runs := t.readCurrent(source, nil)
+	r.isLookup = true
 	r.bound = successor(r.bound[:0], key)
 	r.end = r.bound
 	own := r.bound[:len(key)]
@@ -29,6 +30,7 @@ func (t *Tree) Get(source Source, key []byte) (value []byte, err error) {
 // The arguments are valid only during the call. If the caller takes no more than it expects, each run usually costs one read at most.
 func (t *Tree) Family(source Source, from, end []byte, expected int, yield func(key, value []byte) bool) error {
 	r, runs := t.readCurrent(source, end)
+	r.isLookup = true
 	// The table that is asked has a key from there on. If that is not of the family, no later table has one that is.
 	r.placeAll(r.sift(runs, from, t.familyHash(from)), from, 1)
 	return t.readExpected(r, expected, yield)

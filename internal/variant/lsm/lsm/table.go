@@ -33,6 +33,7 @@ type table struct {
 	slabs      [][]byte
 	blockBytes int64
 	file       variant.File
+	kept       atomic.Pointer[keptBlocks]
 	// lastSound describes the file as it was when it was last known to be sound.
 	lastSound atomic.Pointer[fs.FileInfo]
 	// awaitSync, unless nil, returns once the file is durable.
@@ -195,6 +196,7 @@ func (t *Tree) keepFilter(table *table, isOldest bool) {
 func (t *Tree) detach(table *table) {
 	if table.file != nil {
 		t.disk.filterRoom.Add(int64(len(table.filter)))
+		t.disk.dropBlocks(table)
 		_ = table.file.Close()
 		table.detached.Store(true)
 	}

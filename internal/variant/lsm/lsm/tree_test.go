@@ -53,7 +53,8 @@ func (r *rig) check(err error) {
 }
 
 func (r *rig) open() (err error) {
-	disk := NewDisk(variant.Options{Dir: r.dir, Reader: r.reader, Writer: r.writer}, r.filterRoom)
+	disk := NewDisk(variant.Options{Dir: r.dir, Reader: r.reader, Writer: r.writer}, r.filterRoom, 40*pageBytes)
+	disk.KeepBlocks(true)
 	disk.syncFile = r.syncFile
 	r.tree, err = Open(disk, Options{Folder: "tree", FilterBits: 10, HasNodes: true, MemoryBytes: 256 << 10, TableBytes: 48 << 10})
 	return err

@@ -8,8 +8,15 @@ import (
 	"ledgerline/meta"
 )
 
-// announce announces that an entry was made, removed or moved.
+// announce announces that an entry was made or removed.
 func (r *request) announce(kind meta.EventKind, about *inode, at place) {
+	if r.isLogOn() {
+		r.record(kind, about, at)
+	}
+	r.tellFeeds(kind, about, at)
+}
+
+func (r *request) tellFeeds(kind meta.EventKind, about *inode, at place) {
 	if r.Settings().HasWatchers() {
 		r.broadcast(r.eventBody(kind, about), at, 0)
 	}
@@ -17,6 +24,9 @@ func (r *request) announce(kind meta.EventKind, about *inode, at place) {
 
 // announceChange announces that an inode changed, at its other links too unless it leaves those to a job.
 func (r *request) announceChange(i *inode) {
+	if r.isLogOn() {
+		r.record(meta.EventChanged, i, i.place)
+	}
 	if i.IsOrphan() || !r.Settings().HasWatchers() {
 		return
 	}
@@ -90,9 +100,7 @@ func (r *request) hasJob(i *inode) bool {
 type deed struct {
 	operation meta.Op
 	flags     meta.Flags
-	detail    uint64
-	term      int64
-	text      string
+	particulars
 }
 
 func (r *request) encodeBody(kind meta.EventKind, inode uint64, done deed) []byte {
@@ -108,24 +116,64 @@ func (r *request) eventBody(kind meta.EventKind, about *inode) []byte {
 	if kind == meta.EventMovedFrom && about.IsDirectory() && r.Unusually((*live.Tables).HasJobs) {
 		flags |= meta.Missed
 	}
-	done := deed{operation: r.Op, flags: flags}
-	switch {
-	case r.Op == meta.OpSetAttr || r.Op == meta.OpClose:
+	done := deed{operation: r.Op, flags: flags, particulars: r.particulars()}
+	switch r.Op {
+	case meta.OpClose:
 		done.operation = meta.OpSetAttr
-		done.detail = uint64(r.Set)
-	case r.Op == meta.OpSetXattr || r.Op == meta.OpRemoveXattr || r.Op == meta.OpHold || r.Op == meta.OpUnhold:
-		done.text = r.Name
-	case r.Op == meta.OpRetain && !r.has(meta.Default) || r.Op == meta.OpRename && r.has(meta.AndRetain):
-		done.detail = uint64(r.RetainMode)
-		done.term = r.Until
-	case r.Op == meta.OpRetain || r.Op == meta.OpMakeVault:
-		done.detail = uint64(r.RetainMode)
-		done.term = int64(r.Period)
-	}
-	if r.Op == meta.OpRename && r.has(meta.AndHold) {
-		done.text = r.Name
+	case meta.OpSymlink:
+		done.text = ""
 	}
 	return r.encodeBody(kind, about.Inode, done)
+}
+
+// particulars is what an event, of a feed or of the audit log, has of its request's fields.
+type particulars struct {
+	detail uint64
+	term   int64
+	text   string
+}
+
+// particulars has the tables of §12 and §22. Of the operations in the second, feeds hear only of Symlink, and without its text.
+func (r *request) particulars() (p particulars) {
+	switch r.Op {
+	case meta.OpSetAttr, meta.OpClose:
+		if r.Op == meta.OpSetAttr || r.has(meta.AndSet) {
+			p.detail = uint64(r.Set)
+		}
+	case meta.OpSetXattr, meta.OpRemoveXattr, meta.OpHold, meta.OpUnhold, meta.OpRevoke:
+		p.text = r.Name
+	case meta.OpRetain, meta.OpMakeVault:
+		p.detail = uint64(r.RetainMode)
+		p.term = r.Until
+		if r.Op == meta.OpMakeVault || r.has(meta.Default) {
+			p.term = int64(r.Period)
+		}
+	case meta.OpRename:
+		if r.has(meta.AndRetain) {
+			p.detail = uint64(r.RetainMode)
+			p.term = r.Until
+		}
+		if r.has(meta.AndHold) {
+			p.text = r.Name
+		}
+	case meta.OpSymlink:
+		p.text = r.Value
+	case meta.OpOpen:
+		p.detail = uint64(r.Access)
+	case meta.OpSetQuota, meta.OpSetUsage:
+		p = particulars{detail: r.Files, term: int64(r.Size)}
+	case meta.OpSetShares:
+		p = particulars{detail: uint64(r.Limit), text: r.Name}
+	case meta.OpSetLongestTerm:
+		p.term = int64(r.Period)
+	case meta.OpDropTrash:
+		p = particulars{detail: r.HintAt, text: r.HintName}
+	case meta.OpSetGauge, meta.OpSetAudit:
+		p = particulars{detail: uint64(r.Mode), term: int64(r.Size)}
+	case meta.OpTrimAudit:
+		p.detail = r.Cursor
+	}
+	return p
 }
 
 // broadcast offers an event to the feeds on the way to its place, and then to those of changed, if that is a directory and not 0.

@@ -507,6 +507,9 @@ func (r *request) guardedSubject() *inode {
 	if subject == nil {
 		return nil
 	}
+	if r.audited {
+		r.noteFound(topicOf(subject))
+	}
 	r.guard(&subject.Node)
 	if r.refused() {
 		return nil

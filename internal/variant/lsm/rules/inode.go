@@ -90,6 +90,9 @@ type inode struct {
 	handle meta.Access
 	// gainsWriter says that the request opens it for writing.
 	gainsWriter bool
+	// These are as the request found them, and zero if it makes the inode.
+	formerVersion uint64
+	formerDigest  []byte
 }
 
 // newInode returns an inode that lasts as long as the request.
@@ -104,6 +107,8 @@ func (r *request) newInode(node []byte, at place) (i *inode) {
 	i.place = at
 	i.handle = 0
 	i.gainsWriter = false
+	i.formerVersion = i.Version
+	i.formerDigest = i.Digest
 	return i
 }
 

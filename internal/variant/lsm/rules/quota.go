@@ -97,6 +97,7 @@ func (r *request) setQuota() {
 	account.FileLimit = r.Files
 	account.ByteLimit = r.Size
 	r.Put(key, account.Encode())
+	r.recordOrder(topicOf(subject))
 }
 
 func (r *request) setUsage() {
@@ -120,6 +121,7 @@ func (r *request) setUsage() {
 	account.Files = int64(r.Files)
 	account.Bytes = int64(r.Size)
 	r.Put(key, account.Encode())
+	r.recordOrder(topicOf(subject))
 }
 
 // balanced returns what a figure of account 1 becomes when SetUsage changes a volume's.
@@ -136,12 +138,14 @@ func (r *request) setShares() {
 		value = layout.Writer(nil).Uint(uint64(r.Limit))
 	}
 	r.Put(layout.Shares.Named(0, r.Name), value)
+	r.recordOrder(topic{})
 }
 
 func (r *request) setLongestTerm() {
 	globals := layout.ParseGlobals(r.Must(globalsKey))
 	globals.LongestTerm = r.Period
 	r.Put(globalsKey, globals.Encode())
+	r.recordOrder(topic{})
 }
 
 func (r *request) revoke() {
@@ -164,4 +168,5 @@ func (r *request) revoke() {
 	if max(len(sessions), len(watches)) > meta.RevokeBatch {
 		r.replyMore()
 	}
+	r.recordOrder(topic{})
 }

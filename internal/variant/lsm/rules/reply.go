@@ -32,6 +32,8 @@ const (
 	cacheTag
 	historyTag
 	arrivalsTag
+	auditTag
+	pageTag
 )
 
 // The extras of attributes.
@@ -88,7 +90,7 @@ func (r *request) appendExtras(out layout.Writer, i *inode) layout.Writer {
 	}
 	if len(locator) != 0 && !r.omitsLocators() {
 		extras |= extraLocator
-		out = out.Bytes(locator)
+		out = r.appendLocator(out, locator)
 	}
 	if i.Type == meta.TypeSymlink {
 		extras |= extraText
@@ -124,6 +126,13 @@ func (r *request) appendExtras(out layout.Writer, i *inode) layout.Writer {
 	return out
 }
 
+func (r *request) appendLocator(out layout.Writer, locator []byte) layout.Writer {
+	if r.withholdsLocators() {
+		return out.String(meta.WithheldLocator)
+	}
+	return out.Bytes(locator)
+}
+
 func (r *request) omitsLocators() bool {
 	return r.has(meta.NoLocator) && (r.Op == meta.OpStat || r.Op == meta.OpList)
 }
@@ -155,10 +164,16 @@ func (r *request) replyPlainEntry(directory uint64, name string, entry []byte) (
 	out = out.Byte(byte(meta.TypeFile)).Raw(file.Access()).Uint(1).Raw(file.Size()).Uint(directory).Raw(file.Version()).Raw(file.Times())
 	// These two extras have the bits of their parts.
 	extras := byte(file.Parts & (extraDigest | extraLocator))
-	if file.Parts&layout.HasSmallXattrs == 0 {
-		out = out.Byte(extras).Raw(file.Contents())
+	if file.Parts&layout.HasSmallXattrs != 0 {
+		extras |= extraXattrs
+	}
+	if extras&extraLocator != 0 && r.withholdsLocators() {
+		out = out.Byte(extras).Raw(file.Digest()).String(meta.WithheldLocator)
 	} else {
-		out = out.Byte(extras | extraXattrs).Raw(file.Contents()).Uint(file.Xattrs())
+		out = out.Byte(extras).Raw(file.Contents())
+	}
+	if extras&extraXattrs != 0 {
+		out = out.Uint(file.Xattrs())
 	}
 	r.endAttributes(out, start)
 	return true

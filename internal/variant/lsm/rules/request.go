@@ -68,6 +68,9 @@ type request struct {
 	excused bool
 	// continuing says that it runs although its ID has a retry record.
 	continuing bool
+	// audited is what isAudited says. Such a write counts what it has found.
+	audited    bool
+	foundCount int
 
 	spare                *spare
 	waysUsed, inodesUsed int
@@ -79,6 +82,8 @@ type spare struct {
 	path   []byte
 	inodes [2]inode
 	ways   [2][48]ancestor
+	// found has an audited write's subject or place, and then a rename's target.
+	found [2]topic
 }
 
 var requests = sync.Pool{New: func() any { return &request{spare: new(spare)} }}
@@ -186,6 +191,9 @@ var operations = [meta.LastOp + 1]func(*request){
 	meta.OpCache:          (*request).cache,
 	meta.OpRenewCache:     (*request).renewCache,
 	meta.OpReleaseCache:   (*request).releaseCache,
+	meta.OpAudit:          (*request).readAudit,
+	meta.OpSetAudit:       forOperators((*request).setAudit),
+	meta.OpTrimAudit:      forOperators((*request).trimAudit),
 }
 
 // write is "What is common to writes" (§6).
@@ -263,6 +271,8 @@ func (r *request) isOutOf(quota live.Quota) bool { return r.Is(&r.Caller, live.O
 
 // perform runs the operation between its fence and the refusals that are about its effects.
 func (r *request) perform() {
+	r.audited = r.isAudited()
+	r.refuse(meta.AuditFull, r.audited && r.meetsFullBacklog())
 	r.refuse(meta.LeaseLost, r.Lease != 0 && r.isFenced() && !r.holdsLease())
 	if r.refused() {
 		return
@@ -276,6 +286,9 @@ func (r *request) perform() {
 	}
 	if r.refused() {
 		r.Discard()
+	}
+	if r.audited {
+		r.recordRefusal()
 	}
 	if r.code == meta.Cached {
 		r.recall()

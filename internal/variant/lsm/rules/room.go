@@ -30,6 +30,9 @@ func (r *request) needRoom(payer uint32, account uint64) {
 
 func (r *request) setGauge() {
 	r.Put(layout.Gauges.Pair(uint64(r.Mode), r.At), layout.EncodeGauge(int64(r.Size)))
+	if r.Mode != meta.GaugeRoom {
+		r.recordOrder(topic{})
+	}
 }
 
 func (r *request) replyGauges(account uint64) {

@@ -78,6 +78,9 @@ func (r *request) open() {
 		return
 	}
 	subject.gainsWriter = writes
+	if r.audited && subject.Type == meta.TypeFile {
+		r.record(meta.EventOpened, subject, subject.place)
+	}
 	r.replyAttr(subject)
 	r.grantHandle(subject)
 }
@@ -161,7 +164,11 @@ func (r *request) closeHandle(key layout.Key, stamp func(*layout.Node)) (cost in
 	b := r.takeBearings(number, layout.ParseHandle(handle).Place)
 	file := layout.ParseNode(r.nodeAt(b))
 	if file.State != layout.Fixed {
+		about := topic{number: number, formerVersion: file.Version}
 		stamp(&file)
+		if r.isLogOn() && !r.has(meta.AndSet) {
+			r.recordPlain(meta.EventClosed, about)
+		}
 		r.Put(homeKey(&file, b.at), file.Encode())
 	}
 	return costOfReading

@@ -72,9 +72,12 @@ func (r *request) dropTrash() {
 	key := r.trashPosition()
 	value := r.Get(key)
 	r.refuse(meta.NotFound, value == nil)
-	if !r.refused() {
-		r.dropRecord(key, value)
+	if r.refused() {
+		return
 	}
+	r.dropRecord(key, value)
+	_, node := layout.ParseTrashed(value)
+	r.recordOrder(topic{number: node.Inode})
 }
 
 // dropRecord drops a trash record, and returns how many large xattrs go with it.

@@ -11,7 +11,7 @@ import (
 
 // makeInode is Create, Mkdir, Mknod and Symlink.
 func (r *request) makeInode() {
-	at, existing := r.locate(r.At, r.hint(), r.Path)
+	at, existing := r.locateSource()
 	if r.refused() {
 		return
 	}
@@ -110,6 +110,15 @@ func (r *request) makesPlaceholder() bool {
 	return r.Op == meta.OpCreate && r.Mode == 0 && r.Size == 0 && r.Digest == meta.Digest{}
 }
 
+// locateSource locates a request's first path.
+func (r *request) locateSource() (place, *inode) {
+	at, found := r.locate(r.At, r.hint(), r.Path)
+	if r.audited && !r.refused() {
+		r.noteFound(topicAt(at, found))
+	}
+	return at, found
+}
+
 // locateTarget locates a request's second path. A guess does so even after a refusal, which
 // a write that is still on its way may take back, so that a second run need not fetch.
 func (r *request) locateTarget() (place, *inode) {
@@ -202,7 +211,7 @@ func (r *request) guardTarget(target *inode) {
 
 // remove is Unlink and Rmdir.
 func (r *request) remove() {
-	_, doomed := r.locate(r.At, r.hint(), r.Path)
+	_, doomed := r.locateSource()
 	r.refuse(meta.NotFound, doomed == nil)
 	if r.refused() {
 		return
@@ -227,8 +236,11 @@ type move struct {
 }
 
 func (r *request) rename() {
-	from, source := r.locate(r.At, r.hint(), r.Path)
+	from, source := r.locateSource()
 	to, target := r.locateTarget()
+	if r.audited && !r.refused() {
+		r.noteFound(topicAt(to, target))
+	}
 	r.refuse(meta.NotFound, source == nil)
 	if r.refused() {
 		return
@@ -256,12 +268,13 @@ func (r *request) rename() {
 		r.removeEntry(target)
 	}
 	for _, m := range moves {
-		r.announce(meta.EventMovedFrom, m.inode, m.place)
-		r.announce(meta.EventMovedTo, m.inode, m.to)
+		r.tellFeeds(meta.EventMovedFrom, m.inode, m.place)
+		r.tellFeeds(meta.EventMovedTo, m.inode, m.to)
 		r.detach(m.inode)
 	}
 	crosses := from.way.directory() != to.way.directory()
 	for _, m := range moves {
+		origin := m.place
 		m.place = m.to
 		m.Prefix = 0
 		r.stamp(&m.Node)
@@ -269,6 +282,10 @@ func (r *request) rename() {
 			r.noteOpened(&m.Node)
 		}
 		r.finishFile(m.inode)
+		if r.isLogOn() {
+			r.record(meta.EventMovedFrom, m.inode, origin)
+			r.record(meta.EventMovedTo, m.inode, m.to)
+		}
 		if m.IsShared() {
 			r.putNode(m.inode)
 		}

@@ -17,13 +17,13 @@ type kind struct {
 
 var (
 	// liveKind is written constantly, and read when the store opens.
-	liveKind = &kind{folder: "live", tables: "abghjklmorsuvwz", memoryShare: 64, sparePercent: 5}
+	liveKind = &kind{folder: "live", tables: "abghijklmorsuvwz", memoryShare: 64, sparePercent: 5}
 	// treeKind is read when the directory cache misses.
 	treeKind = &kind{folder: "tree", tables: "dq", filterBits: 10, hasNodes: true, memoryShare: 256, sparePercent: 3}
 	// filesKind is nearly all the reads.
 	filesKind = &kind{folder: "files", tables: "enx", filterBits: 10, hasNodes: true, memoryShare: 40, sparePercent: 23}
 	// asideKind is seldom read, and hardly ever for a record that may be missing, so most of it needs no filters.
-	asideKind = &kind{folder: "aside", tables: "cpty", memoryShare: 256, sparePercent: 16}
+	asideKind = &kind{folder: "aside", tables: "cfpty", memoryShare: 256, sparePercent: 16}
 
 	kinds = []*kind{liveKind, treeKind, filesKind, asideKind}
 )
@@ -34,6 +34,9 @@ const (
 	directoryShare = 12
 	fileShare      = 16
 	tableShare     = 128
+	blockShare     = 8
+	// A larger tree of files than this share would find few of its blocks kept, and its filters and the other caches need the room.
+	keptTreeShare = 2
 )
 
 // These keep a promotion and Open quick, however much memory there is.

@@ -37,6 +37,9 @@ type Store struct {
 	// files is nil unless the live tables are lent, since a standby reads nothing.
 	files     atomic.Pointer[fileCache]
 	fileBytes int64
+	disk      *lsm.Disk
+	// mostKeptBytes is the size of the files' tree up to which a machine keeps blocks.
+	mostKeptBytes int64
 
 	dir string
 	// checked is the engine whose files were last looked for.
@@ -52,13 +55,15 @@ type Store struct {
 
 // Open opens or creates a store, and loads the live tables, every filter and index, and as many directories as fit.
 func Open(options variant.Options) (*Store, error) {
-	disk := lsm.NewDisk(options, options.MemoryBytes/filterShare)
+	disk := lsm.NewDisk(options, options.MemoryBytes/filterShare, options.MemoryBytes/blockShare)
 	defer disk.Hurry()()
 	err := claimFolder(disk, options.Dir)
 	if err != nil {
 		return nil, err
 	}
 	s := &Store{dir: options.Dir, live: live.New(), directories: newDirectoryCache(options.MemoryBytes / directoryShare), fileBytes: min(options.MemoryBytes/fileShare, mostFileBytes)}
+	s.disk = disk
+	s.mostKeptBytes = options.MemoryBytes / keptTreeShare
 	for _, kind := range kinds {
 		tree, err := lsm.Open(disk, kind.options(options.MemoryBytes))
 		if err != nil {
@@ -185,7 +190,7 @@ func (s *Store) rememberAll(e *engine, parts []record.Batch) {
 	case e.kind == liveKind && !s.lent:
 		s.setLive(parts)
 	case e.kind == filesKind && s.lent:
-		s.fitFileCache()
+		s.fitCaches()
 		files := *s.files.Load()
 		for change := range each(parts) {
 			files.forget(layout.HashEncoded(change.Key))
@@ -236,7 +241,7 @@ func (s *Store) Lend() (*live.Tables, error) {
 	defer s.writing.Unlock()
 	s.lent = s.broken == nil
 	if s.lent {
-		s.fitFileCache()
+		s.fitCaches()
 	}
 	s.markBusyTrees()
 	return s.live, s.broken
@@ -245,6 +250,11 @@ func (s *Store) Lend() (*live.Tables, error) {
 func (s *Store) markBusyTrees() {
 	s.engineOf[layout.Entries].SetBusy(s.lent)
 	s.engineOf[layout.Directories].SetBusy(s.lent)
+}
+
+func (s *Store) fitCaches() {
+	s.fitFileCache()
+	s.disk.KeepBlocks(s.engineOf[layout.Entries].Bytes() <= s.mostKeptBytes)
 }
 
 // fitFileCache sizes the cache of files by the store, and begins it afresh whenever it should be twice as large.
@@ -266,6 +276,7 @@ func (s *Store) Reclaim(changed iter.Seq[layout.Key]) {
 	s.live.Wheel.Halt()
 	s.markBusyTrees()
 	s.files.Store(nil)
+	s.disk.KeepBlocks(false)
 	for key := range changed {
 		value, err := s.Fetch(nil, key)
 		if err != nil {

@@ -36,6 +36,8 @@ func (h *History) warmLists(tx *Tx) {
 	warm.List(tx.passed)
 	warm.List(tx.rises)
 	warm.List(tx.arrived)
+	warm.List(tx.recorded.encoded)
+	warm.List(tx.recorded.lengths)
 	warm.List(tx.assumed.unusual)
 	warm.Text(tx.assumed.claimant.Name)
 	warm.ListToWrite(tx.sealed)

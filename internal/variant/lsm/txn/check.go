@@ -99,7 +99,7 @@ func Survey[T any](tx *Tx, look func(*live.Tables) T) T {
 // Holds reports whether a guess of a write would go the same way if it ran now.
 func (r *Round) Holds(tx *Tx) bool {
 	h := r.history
-	if !tx.guessing || tx.unchecked || !tx.scansHold(tx.at) || !r.cameTrue(tx.foreseen) || !h.reshaped.areIntact(tx.passed, tx.at) {
+	if !tx.guessing || tx.unchecked || tx.audit != r.Audit || !tx.scansHold(tx.at) || !r.cameTrue(tx.foreseen) || !h.reshaped.areIntact(tx.passed, tx.at) {
 		return false
 	}
 	for i, m := range tx.marks {
@@ -111,9 +111,13 @@ func (r *Round) Holds(tx *Tx) bool {
 }
 
 // HoldsAt reports whether a guess of a read saw what it would have seen in a snapshot, be that earlier or later than its own.
-func (tx *Tx) HoldsAt(tick Tick) bool {
-	if tx.unchecked || tx.at == tick {
-		return !tx.unchecked
+func (tx *Tx) HoldsAt(at Snapshot) bool {
+	tick := at.Tick
+	if tx.unchecked || tx.audit.Mode != at.Audit.Mode {
+		return false
+	}
+	if tx.at == tick {
+		return true
 	}
 	for i := range tx.reads {
 		if !tx.readHolds(i, tick) {

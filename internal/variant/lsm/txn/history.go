@@ -27,6 +27,8 @@ type Snapshot struct {
 	Round uint64
 	// Base is above every number in the state.
 	Base uint64
+	// Audit is the audit log's terms, for reads of this state and for the next round's writes.
+	Audit layout.AuditTerms
 }
 
 // change is what one round did to one record. Only that round alters value.
@@ -78,6 +80,8 @@ type History struct {
 	rises map[layout.Gauge]int64
 	// arrived has the open round's arrivals, in order.
 	arrived []layout.Arrival
+	// recorded has its events of the audit log.
+	recorded auditEvents
 	// expiries and recent belong to the serial stage.
 	expiries     []live.Expiry
 	recent       *recent
@@ -119,6 +123,7 @@ func NewHistory(s *store.Store, memoryBytes int64) (*History, error) {
 		pins:         map[Tick]int{},
 		untidy:       make(chan struct{}, 1),
 	}
+	h.stored.Audit = h.auditLog().Terms()
 	h.latest.Store(new(h.stored))
 	h.trashFront.Store(new(layout.TrashFrom(0)))
 	h.tidier.Go(h.tidy)

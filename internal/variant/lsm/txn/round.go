@@ -29,14 +29,14 @@ func (h *History) Begin(next *variant.Round, pin Pin) *Round {
 	h.live.Lock()
 	h.live.Obey(next.Rules)
 	r := &Round{history: h, pin: pin, wallTime: next.WallTime}
-	r.Snapshot = Snapshot{Tick: h.Latest().Tick + 1, Round: next.Number}
+	r.Snapshot = Snapshot{Tick: h.Latest().Tick + 1, Round: next.Number, Audit: h.Latest().Audit}
 	r.changes = make([]*change, 0, usualChangesInWrite*len(next.Writes)+len(next.Decisions))
 	return r
 }
 
 // Enter begins a run of a transaction against the state as it is now.
 func (r *Round) Enter(tx *Tx) {
-	tx.restart(r.pin, r.Tick)
+	tx.restart(r.pin, r.Snapshot)
 	tx.serial = r
 }
 
@@ -74,6 +74,9 @@ func (r *Round) Commit(tx *Tx, number uint64) {
 	r.history.arrived = append(r.history.arrived, tx.arrived...)
 	if len(tx.posts) > 0 {
 		r.applyPosts(tx)
+	}
+	if len(tx.recorded.lengths) > 0 {
+		r.history.recorded.add(&tx.recorded)
 	}
 	// A guess is not used again, and whoever releases it can clear it.
 	if !tx.guessing {
@@ -164,6 +167,8 @@ func (r *Round) End(changes *record.Batch) Snapshot {
 	h := r.history
 	r.putGauges()
 	r.putArrivals()
+	r.putPages()
+	r.Audit = h.auditLog().Terms()
 	r.Base = layout.ParseGlobals(h.live.Get(layout.Globals.Of(0))).Base
 	h.publish(new(r.round))
 	h.live.Unlock()

@@ -36,6 +36,7 @@ type trace struct {
 	at Tick
 	// guessing says that it records its reads, and writing that it guesses a write, which will be checked against a state later than any that it can see.
 	guessing, writing bool
+	audit             layout.AuditTerms
 	// marks has a mark for each read. They lie apart because they are usually all that a check looks at.
 	marks []mark
 	reads []read
@@ -59,6 +60,7 @@ type trace struct {
 	arrived   []layout.Arrival
 	posts     []post
 	events    []byte
+	recorded  auditEvents
 	// sealed has a change for each write and then each touch, from Seal on.
 	sealed []change
 	// coming is what those will use of the live tables.
@@ -108,7 +110,7 @@ func (m *memo) keep(key layout.Key, hash uint64, value []byte) {
 
 // Guess begins a run that records its reads, against the latest snapshot.
 func (tx *Tx) Guess(pin Pin, source lsm.Source) {
-	tx.restart(pin, pin.history.Latest().Tick)
+	tx.restart(pin, pin.history.Latest())
 	tx.source = source
 	tx.guessing = true
 }
@@ -120,12 +122,13 @@ func (tx *Tx) GuessWrite(pin Pin, source lsm.Source) {
 }
 
 // View begins a run against a snapshot that the store has not passed.
-func (tx *Tx) View(pin Pin, at Tick) { tx.restart(pin, at) }
+func (tx *Tx) View(pin Pin, at Snapshot) { tx.restart(pin, at) }
 
-func (tx *Tx) restart(pin Pin, at Tick) {
+func (tx *Tx) restart(pin Pin, at Snapshot) {
 	tx.Discard()
 	tx.pin = pin
-	tx.at = at
+	tx.at = at.Tick
+	tx.audit = at.Audit
 	tx.serial = nil
 	tx.guessing = false
 	tx.writing = false
@@ -148,7 +151,7 @@ func (tx *Tx) restart(pin Pin, at Tick) {
 // Reset makes the transaction as new, but for its buffers. It is needed before a run under another pin.
 func (tx *Tx) Reset() {
 	tx.Release()
-	tx.restart(Pin{}, 0)
+	tx.restart(Pin{}, Snapshot{})
 	empty(&tx.memo.records)
 	tx.leads = [2]*Trail{}
 }
@@ -163,6 +166,8 @@ func (tx *Tx) WarmBuffers() {
 	warm.RoomToWrite(tx.touches, 1)
 	warm.RoomToWrite(tx.rises, 1)
 	warm.RoomToWrite(tx.assumed.unusual, 1)
+	warm.RoomToWrite(tx.recorded.encoded, 128)
+	warm.RoomToWrite(tx.recorded.lengths, 1)
 }
 
 // Release gives up what the transaction shares with others, which is usually nothing. It must be reset before another run.
@@ -187,6 +192,7 @@ func (tx *Tx) Discard() {
 	tx.arrived = tx.arrived[:0]
 	tx.sealed = nil
 	tx.events = tx.events[:0]
+	tx.recorded.clear()
 }
 
 // empty leaves an empty list alone, since every pointer that is stored costs the collector while that runs.

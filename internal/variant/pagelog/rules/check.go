@@ -17,7 +17,11 @@ func (w *writer) checkAll() {
 	}
 	for i := range r.calls {
 		c := &r.calls[i]
-		if r.admissions[i].runs() && c.Lease != 0 && r.leases[i] == "" && isFenced(c) {
+		switch {
+		case !r.admissions[i].runs():
+		case w.audit.isFullFor(c):
+			r.refusals[i] = meta.AuditFull
+		case c.Lease != 0 && r.leases[i] == "" && isFenced(c):
 			r.refusals[i] = meta.LeaseLost
 		}
 	}
@@ -61,7 +65,9 @@ func isFenced(c *meta.Call) bool {
 	return c.Op >= meta.OpCreate && c.Op <= meta.OpUnhold || c.Op == meta.OpMakeVault || c.Op == meta.OpClose && c.Flags&meta.AndSet != 0
 }
 
-func isForOperators(op meta.Op) bool { return op >= meta.OpMakeVault && op <= meta.OpSetGauge }
+func isForOperators(op meta.Op) bool {
+	return op >= meta.OpMakeVault && op <= meta.OpSetGauge || op == meta.OpSetAudit || op == meta.OpTrimAudit
+}
 
 // check returns the first of an operation's own refusals.
 func (w *writer) check(i int) meta.Code {
@@ -116,6 +122,8 @@ func (w *writer) check(i int) meta.Code {
 		return refuse(r.leases[i] == "", meta.LeaseLost)
 	case meta.OpSetQuota:
 		return refuse(!f.isDirectory() || f.isOrphan() || len(f.way) > 1, meta.Invalid)
+	case meta.OpTrimAudit:
+		return w.checkTrimAudit(c)
 	case meta.OpSetUsage:
 		return refuse(!w.hasAccount(f.inode), meta.Invalid)
 	}

@@ -28,6 +28,7 @@ func (w *writer) emitAll(out *variant.Results) {
 		}
 		if refusal != meta.OK {
 			out.Replies = append(out.Replies[:start], byte(refusal))
+			w.recordRefusal(i, refusal)
 		}
 		out.Ends = append(out.Ends, len(out.Replies))
 		if r.keepsAnswer(i, refusal) {
@@ -79,6 +80,9 @@ func (w *writer) emit(dst []byte, i int) ([]byte, meta.Code) {
 	case meta.OpClose:
 		return w.emitClose(dst, i)
 	case meta.OpOpen:
+		if f.kind == meta.TypeFile && w.audit.audits(c) {
+			w.record(meta.EventOpened, c, number, &f.node, &f.node, f)
+		}
 		dst = w.emitOpen(dst, i)
 	case meta.OpAcquire:
 		dst = w.grant(dst, i, lease{inode: f.inode, space: c.Space, start: c.Start, length: c.Length})
@@ -107,9 +111,13 @@ func (w *writer) emit(dst []byte, i int) ([]byte, meta.Code) {
 	case meta.OpUnwatch:
 		w.emitUnwatch(c, f)
 	case meta.OpRevoke:
+		w.recordOrder(c, number, 0, nil)
 		dst = w.emitRevoke(dst, c)
+	case meta.OpTrimAudit:
+		w.recordOrder(c, number, 0, nil)
+		dst = w.emitTrimAudit(dst, c)
 	case meta.OpDropTrash:
-		return dst, w.emitDropTrash(c)
+		return dst, w.emitDropTrash(c, number)
 	case meta.OpCache:
 		dst = appendVault(w.grantCache(dst, c, f, number), w.wayInto(f))
 	case meta.OpRenewCache:
@@ -117,6 +125,7 @@ func (w *writer) emit(dst []byte, i int) ([]byte, meta.Code) {
 	case meta.OpReleaseCache:
 		w.emitReleaseCache(c)
 	default:
+		w.recordOrder(c, number, f.inode, f)
 		w.emitSetting(c, f)
 	}
 	return dst, meta.OK
@@ -162,6 +171,7 @@ func (w *writer) emitMake(dst []byte, i int) ([]byte, meta.Code) {
 	if refusal != meta.OK {
 		return dst, refusal
 	}
+	w.record(meta.EventCreated, c, number, &f.node, &f.node, f)
 	w.occupy(f.uid, f.footprint())
 	w.attach(f)
 	w.grow(f.way.last(), growthBy(&f.node, 1), number)
@@ -178,6 +188,7 @@ func (w *writer) emitLink(dst []byte, c *meta.Call, f, to *found, number uint64)
 	if refusal != meta.OK {
 		return dst, refusal
 	}
+	w.record(meta.EventCreated, c, number, &f.node, &f.node, to)
 	if !f.isShared() {
 		w.detach(f)
 		f.links = 1
@@ -200,6 +211,7 @@ func (w *writer) emitRemove(c *meta.Call, f *found, number uint64) meta.Code {
 	w.announce(c, meta.EventRemoved, &f.node, f)
 	destroys, refusal := w.settleRemoval(c, f)
 	if refusal == meta.OK {
+		w.record(meta.EventRemoved, c, number, &f.node, &f.node, f)
 		w.remove(c, f, destroys, number)
 		w.grow(f.way.last(), growthBy(&f.node, -1), number)
 	}
@@ -235,6 +247,13 @@ func (w *writer) emitRename(c *meta.Call, from, to *found, number uint64) meta.C
 	}
 	if refusal != meta.OK {
 		return refusal
+	}
+	if replaces {
+		w.record(meta.EventRemoved, c, number, &to.node, &to.node, to)
+	}
+	w.recordMoving(c, number, from, to)
+	if exchanges {
+		w.recordMoving(c, number, to, from)
 	}
 
 	source, target := from.place, to.place
@@ -330,6 +349,7 @@ func (w *writer) emitChange(dst []byte, c *meta.Call, f *found, number uint64, d
 	if refusal != meta.OK {
 		return dst, refusal
 	}
+	w.record(meta.EventChanged, c, number, &f.node, &changed, f)
 	if needsJob {
 		w.putJob(c, f)
 	}
@@ -534,6 +554,9 @@ func (w *writer) emitClose(dst []byte, i int) ([]byte, meta.Code) {
 		w.destroyOrphan(f)
 	}
 	if closingStamps(readHandle(r.handles[i]), f) {
+		if c.Flags&meta.AndSet == 0 {
+			w.record(meta.EventClosed, c, r.number(i), &f.node, &f.node, nil)
+		}
 		w.finishDeposit(f, r.number(i))
 	}
 	if r.leases[i] != "" {
@@ -602,6 +625,8 @@ func (w *writer) emitSetting(c *meta.Call, f *found) {
 		w.set(key, w.value(key), count)
 	case meta.OpSetGauge:
 		w.setGauge(uint64(c.Mode), c.At, int64(c.Size))
+	case meta.OpSetAudit:
+		w.emitSetAudit(c)
 	case meta.OpSetLongestTerm:
 		w.globals.longestTermSeconds = c.Period
 	}
@@ -612,6 +637,7 @@ func (w *writer) amendAccount(number uint64, amend func(*account)) {
 	before := w.value(key)
 	a := readAccount(before)
 	amend(&a)
+	delete(w.accountless, number)
 	w.set(key, before, encode(&w.scribe, a))
 }
 

@@ -133,9 +133,7 @@ type body struct {
 	inode  uint64
 	op     meta.Op
 	flags  meta.Flags
-	detail uint64
-	term   int64
-	text   string
+	details
 }
 
 func (b body) appendTo(dst []byte) []byte {
@@ -145,28 +143,41 @@ func (b body) appendTo(dst []byte) []byte {
 	return text.AppendString(text.AppendInt(dst, b.term), b.text)
 }
 
-func (w *writer) eventBody(c *meta.Call, kind meta.EventKind, about *node) string {
-	b := body{kind: kind, time: w.now, caller: c.Caller.Name, uid: c.Caller.UID, inode: about.inode, op: c.Op, flags: c.Flags & (meta.Override | meta.Default)}
+// details are what an event says of its request.
+type details struct {
+	detail uint64
+	term   int64
+	text   string
+}
+
+func detailsOf(c *meta.Call) (d details) {
 	switch c.Op {
 	case meta.OpSetAttr, meta.OpClose:
-		b.op = meta.OpSetAttr
-		b.detail = uint64(c.Set)
+		d.detail = bit(uint64(c.Set), c.Op == meta.OpSetAttr || c.Flags&meta.AndSet != 0)
 	case meta.OpSetXattr, meta.OpRemoveXattr, meta.OpHold, meta.OpUnhold:
-		b.text = c.Name
+		d.text = c.Name
 	case meta.OpRetain, meta.OpMakeVault:
-		b.detail = uint64(c.RetainMode)
-		b.term = int64(c.Period)
+		d.detail = uint64(c.RetainMode)
+		d.term = int64(c.Period)
 	case meta.OpRename:
 		if c.Flags&meta.AndRetain != 0 {
-			b.detail = uint64(c.RetainMode)
-			b.term = c.Until
+			d.detail = uint64(c.RetainMode)
+			d.term = c.Until
 		}
 		if c.Flags&meta.AndHold != 0 {
-			b.text = c.Name
+			d.text = c.Name
 		}
 	}
 	if c.Op == meta.OpRetain && c.Flags&meta.Default == 0 {
-		b.term = c.Until
+		d.term = c.Until
+	}
+	return d
+}
+
+func (w *writer) eventBody(c *meta.Call, kind meta.EventKind, about *node) string {
+	b := body{kind, w.now, c.Caller.Name, c.Caller.UID, about.inode, c.Op, c.Flags & (meta.Override | meta.Default), detailsOf(c)}
+	if c.Op == meta.OpClose {
+		b.op = meta.OpSetAttr
 	}
 	mayCarryLinks := kind == meta.EventMovedFrom && about.isDirectory()
 	if w.hasJobs && (mayCarryLinks || c.Op != meta.OpMkdir && w.hasJob(about)) {
@@ -277,31 +288,31 @@ func (w *writer) addressTo(id feedID, body string, down way, p place) {
 	if w.post.told[id] {
 		return
 	}
-	pathBytes := len(p.name)
-	for i, d := range down {
-		if !d.allow(&feed.user, mayRead|maySearch) {
-			return
-		}
-		if i > 0 {
-			pathBytes += len(d.place.name) + 1
-		}
+	if slices.ContainsFunc(down, func(d *directory) bool { return !d.allow(&feed.user, mayRead|maySearch) }) {
+		return
 	}
-	event := text.AppendUint(append(w.Begin(), body...), cmp.Or(p.directory, meta.Root))
-	switch {
-	case len(down) == 0:
-	case pathBytes > meta.MaxEventPath:
-		event = append(append(event, '/'), p.name...)
-	default:
-		for _, d := range down[1:] {
-			event = append(append(event, d.place.name...), '/')
-		}
-		event = append(event, p.name...)
-	}
+	event := appendEventPath(text.AppendUint(append(w.Begin(), body...), cmp.Or(p.directory, meta.Root)), down, p)
 	w.post.letters = append(w.post.letters, letter{id, w.End(event)})
 	w.post.bytes += len(event)
 	if w.post.told != nil {
 		w.post.told[id] = true
 	}
+}
+
+// appendEventPath appends the path of a place in a feed, given the directories from the feed's own down to that of the place.
+func appendEventPath(dst []byte, down way, p place) []byte {
+	if len(down) == 0 {
+		return dst
+	}
+	start := len(dst)
+	for _, d := range down[1:] {
+		dst = append(append(dst, d.place.name...), '/')
+		if len(dst)-start+len(p.name) > meta.MaxEventPath {
+			dst = append(dst[:start], '/')
+			break
+		}
+	}
+	return append(dst, p.name...)
 }
 
 func (w *writer) sendPost() {

@@ -141,6 +141,8 @@ type search struct {
 	symlinks  int
 	// straight says that the path has led only downwards, so that its way is all that it has depended on.
 	straight bool
+	// expectsNoFile says that the last component is probably free, or a directory.
+	expectsNoFile bool
 	// rejoined says that it has taken up a trail.
 	rejoined bool
 	// pathHash covers the start, and the names of the directories entered since.
@@ -352,7 +354,7 @@ func (s *search) walk(f *found, locating bool, t *trail) meta.Code {
 		}
 		exists := s.loadFile(f, p)
 		// A plan asks for both records at once only where it will probably need both.
-		if !exists && last && (!s.unknown || locating || s.call.Op == meta.OpList) {
+		if !exists && last && (!s.unknown || s.expectsNoFile) {
 			exists = s.loadDirectory(f, p)
 		}
 		switch {
@@ -557,6 +559,7 @@ func (r *reader) find(f *found, c *meta.Call, which int, locating bool) {
 		t = &r.notes.trails[which]
 	}
 	s := r.newSearch(c, path)
+	s.expectsNoFile = c.Op == meta.OpList || locating && (which == secondPath || c.Op != meta.OpUnlink && c.Op != meta.OpRename)
 	if s.rest != "" {
 		hint = place{} // whatever it says, a file is refused
 	}

@@ -13,8 +13,10 @@ const (
 	events       = 'c'
 	directories  = 'd'
 	entries      = 'e'
+	auditPages   = 'f'
 	globalTable  = 'g'
 	handles      = 'h'
+	auditTable   = 'i'
 	jobs         = 'j'
 	cacheRecords = 'k'
 	leases       = 'l'
@@ -55,11 +57,11 @@ const (
 	// NodeTables are those whose values are nodes.
 	NodeTables = "deno"
 	// PinnedTables are whole in memory. Quotas, KeptMoves, KeptArrivals or the number of users bound them, or else only operators add to them.
-	PinnedTables = "abghklmrsuvwz"
+	PinnedTables = "abghiklmrsuvwz"
 	// indexedTables are those from which others are derived.
 	indexedTables = "hls"
 	// scannedTables are those that are read in order.
-	scannedTables = "cdehjprstwxzKO"
+	scannedTables = "cdefhjprstwxzKO"
 )
 
 var (

@@ -61,10 +61,14 @@ func Start(disk *store.Store, resident *Resident, leaseTime uint64, now time.Dur
 	w := &m.writer
 	m.equip(&w.reader)
 	w.touched = new(touched)
+	w.accountless = map[uint64]bool{}
 	w.leaseTime = leaseTime
 	w.indexes, w.census = resident.handOver()
 	w.globals = readGlobals(w.value(startOf(globalTable)))
 	w.moveCount = w.moveRecord(0)
+	w.audit.current = readAudit(w.value(startOf(auditTable)))
+	w.audit.began = w.audit.current
+	w.recordsOpens = w.audit.began.mode == meta.AuditOpens
 	w.arrivalCount = w.recordedArrivals()
 	w.switched = w.gauge(meta.GaugeSwitched, 0)
 	w.switchedAt = uint64(w.gauge(meta.GaugeSwitchedAt, 0))

@@ -88,7 +88,9 @@ func (w *writer) purgeHandles(session uint64, name string, left int) int {
 			left -= int(f.largeXattrs)
 		}
 		if closingStamps(h, &f) {
-			w.breakOffDeposit(&f, w.draw())
+			number := w.draw()
+			w.record(meta.EventClosed, &byPurge, number, &f.node, &f.node, nil)
+			w.breakOffDeposit(&f, number)
 		}
 		if h.access&depositing != 0 || f.isOrphan() {
 			left -= costlyHandle

@@ -207,7 +207,19 @@ func (r *reader) accountAt(way way) uint64 {
 	return meta.Root
 }
 
-func (r *reader) hasAccount(inode uint64) bool { return r.value(r.key(accounts, inode)) != "" }
+func (r *reader) hasAccount(inode uint64) bool {
+	if r.accountless[inode] {
+		return false
+	}
+	has := r.value(r.key(accounts, inode)) != ""
+	if !has && r.accountless != nil {
+		if len(r.accountless) >= maxTallies {
+			clear(r.accountless)
+		}
+		r.accountless[inode] = true
+	}
+	return has
+}
 
 func (r *reader) accountOf(f *found) uint64 {
 	if f.isOrphan() {

@@ -20,6 +20,7 @@ type moment struct {
 	leapNumber, moveCount, arrivalCount uint64
 	switched                            int64
 	switchedAt                          uint64
+	recordsOpens                        bool
 	// base is above the number of every inode that a view has. It is 0 for the serial stage and for plans, which no cached directory is too new for.
 	base uint64
 }
@@ -45,6 +46,8 @@ type reader struct {
 	disk     *store.Reader
 	// touched is nil but in the serial stage.
 	touched *touched
+	// So is accountless. It has directories that are known to be no volume, which most writes ask of one and no plan has noted.
+	accountless map[uint64]bool
 
 	// notes, unless nil, are the plan's for the request in hand. They are added to if planning.
 	notes    *notes

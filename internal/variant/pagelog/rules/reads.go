@@ -23,6 +23,8 @@ func (r *reader) read(dst []byte, c *meta.Call) ([]byte, meta.Code) {
 	switch {
 	case c.Op == meta.OpMoves:
 		return r.appendMoves(dst, c), meta.OK
+	case c.Op == meta.OpAudit:
+		return r.appendAudit(dst, c)
 	case c.Op == meta.OpPlaces:
 		return r.places(dst, c)
 	case c.Op == meta.OpGetLease && c.Space == 0:

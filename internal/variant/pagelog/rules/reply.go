@@ -32,6 +32,8 @@ const (
 	tagCache
 	tagHistory
 	tagArrivals
+	tagAudit
+	tagPage
 )
 
 // The bits of the extras in attributes.
@@ -55,8 +57,11 @@ func (r *reader) appendAttr(dst []byte, c *meta.Call, f *found) []byte {
 // appendInode appends an inode's number and its attributes, with their length.
 func (r *reader) appendInode(dst []byte, c *meta.Call, f *found) []byte {
 	dst = append(text.AppendUint(dst, f.inode), 0)
-	start := len(dst)
-	dst = r.appendAttributes(dst, c, f)
+	return prefixLength(r.appendAttributes(dst, c, f), len(dst))
+}
+
+// prefixLength puts the length of what has been appended from a start on in the byte before it, or in more if it needs them.
+func prefixLength(dst []byte, start int) []byte {
 	length := len(dst) - start
 	if length < 0x80 {
 		dst[start-1] = byte(length)
@@ -115,9 +120,9 @@ func (r *reader) appendAttributes(dst []byte, c *meta.Call, f *found) []byte {
 	if hidden && digest != "" {
 		digest = hiddenDigest
 	}
-	withheld := c.Flags&meta.NoLocator != 0 && (c.Op == meta.OpStat || c.Op == meta.OpList)
+	unwanted := c.Flags&meta.NoLocator != 0 && (c.Op == meta.OpStat || c.Op == meta.OpList)
 	extras := bit(extraDigest, digest != "") |
-		bit(extraLocator, f.locator != "" && !hidden && !withheld) |
+		bit(extraLocator, f.locator != "" && !hidden && !unwanted) |
 		bit(extraText, f.kind == meta.TypeSymlink || isPlacedDirectory && f.inode != meta.Root) |
 		bit(extraDevice, f.device != 0) |
 		bit(extraXattrs, f.xattrs() != 0) |
@@ -125,7 +130,9 @@ func (r *reader) appendAttributes(dst []byte, c *meta.Call, f *found) []byte {
 		bit(extraHolds, f.holds != "") |
 		bit(extraWatched, isPlacedDirectory && r.isWatched(f.inode))
 	dst = append(append(dst, byte(extras)), digest...)
-	if extras&extraLocator != 0 {
+	if extras&extraLocator != 0 && r.withholdsLocators(c) {
+		dst = text.AppendString(dst, meta.WithheldLocator)
+	} else if extras&extraLocator != 0 {
 		dst = text.AppendString(dst, f.locator)
 	}
 	if extras&extraText != 0 && isPlacedDirectory {

@@ -101,7 +101,8 @@ func shapeOf(c *meta.Call) shape {
 	case meta.OpRename:
 		return twoPlaces
 	case meta.OpOpenSession, meta.OpKeepAlive, meta.OpCloseSession, meta.OpNonce, meta.OpRenew, meta.OpRelease,
-		meta.OpSetShares, meta.OpSetLongestTerm, meta.OpRevoke, meta.OpDropTrash, meta.OpSetGauge, meta.OpRenewCache, meta.OpReleaseCache:
+		meta.OpSetShares, meta.OpSetLongestTerm, meta.OpRevoke, meta.OpDropTrash, meta.OpSetGauge, meta.OpRenewCache, meta.OpReleaseCache,
+		meta.OpSetAudit, meta.OpTrimAudit:
 		return noPath
 	case meta.OpPin:
 		if c.Cursor != 0 {

@@ -127,14 +127,16 @@ func (w *writer) dropTrash(record shelf.Entry) int {
 }
 
 // emitDropTrash looks for the record only now, since an earlier write of the run may have put or dropped it.
-func (w *writer) emitDropTrash(c *meta.Call) meta.Code {
+func (w *writer) emitDropTrash(c *meta.Call, number uint64) meta.Code {
 	key := w.trashPosition(c)
 	value := w.value(key)
 	if value == "" {
 		return meta.NotFound
 	}
-	refusal := w.settle(c, toll{}, readTrashed(value).remains().largeXattrs)
+	remains := readTrashed(value).remains()
+	refusal := w.settle(c, toll{}, remains.largeXattrs)
 	if refusal == meta.OK {
+		w.recordOrder(c, number, remains.inode, nil)
 		w.dropTrash(entryOf(key, value))
 	}
 	return refusal

@@ -19,6 +19,7 @@ type writer struct {
 	ledgers map[uint64]*ledger
 	caching caching
 	tallies tallies
+	audit   auditLog
 	watched map[uint64]classSet
 	hasJobs bool
 	slots   slotSet
@@ -82,6 +83,7 @@ func (w *writer) apply(round *variant.Round, p *plan, out *variant.Results) {
 	w.moment = moment{
 		version: versionOf(round.Number), last: w.last, now: round.WallTime, leaseTime: round.LeaseTime, rules: round.Rules,
 		leapNumber: w.globals.leap, moveCount: w.moveCount, arrivalCount: w.arrivalCount, switched: w.switched, switchedAt: w.switchedAt,
+		recordsOpens: w.recordsOpens,
 	}
 	w.seed = round.Seed
 	w.prefetched = 0
@@ -114,6 +116,7 @@ func (w *writer) apply(round *variant.Round, p *plan, out *variant.Results) {
 		done += w.executeRun(round.Writes, done, p, out)
 	}
 	w.consult(nil)
+	w.putAuditPages()
 	w.recordGauges()
 	w.recordArrivalCount(arrivedBefore)
 	w.globals.base += uint64(len(round.Writes))

@@ -21,7 +21,9 @@ type cache struct {
 	mu sync.Mutex
 	// spareBytes is what is left of the capacity. A ticket costs until it leaves the queue, and a page until it leaves the index.
 	spareBytes int64
-	queue      []ticket
+	// borrowedBytes is how much of the capacity is others' share.
+	borrowedBytes int64
+	queue         []ticket
 }
 
 // ticket names a page that was cached, and may have been replaced since.
@@ -35,8 +37,24 @@ const ticketBytes = 128
 
 // newChoosyCache returns a cache that takes a page for the sake of one record only if that was read twice in a short time.
 // Most such pages are never wanted again, and keeping one costs as much as reading it.
-func newChoosyCache(capacityBytes int64) *cache {
-	return &cache{spareBytes: capacityBytes, missed: make([]atomic.Uint32, capacityBytes/variant.BlockBytes/2+1)}
+// That time goes by its usual size, with what it borrows.
+func newChoosyCache(ownBytes, usualBytes int64) *cache {
+	return &cache{spareBytes: ownBytes, missed: make([]atomic.Uint32, usualBytes/variant.BlockBytes/2+1)}
+}
+
+// lendMemory lets the common cache have half of what the deltas and the favoured cache leave of their shares, and takes back what it
+// has beyond that. The other half is for their growth until the next call, and for the page cache.
+func (s *Store) lendMemory() {
+	s.favoured.mu.Lock()
+	unusedBytes := s.favoured.spareBytes + s.maxDeltaBytes - s.deltaBytes.Load()
+	s.favoured.mu.Unlock()
+	c := s.common
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	lentBytes := max(unusedBytes/2, 0)
+	c.spareBytes += lentBytes - c.borrowedBytes
+	c.borrowedBytes = lentBytes
+	c.makeRoom()
 }
 
 // deserves notes that a page had to be read for one record, and reports whether it should be kept.

@@ -34,6 +34,8 @@ const (
 	deltaShare    = 4
 	favouredShare = 12
 	commonShare   = 32
+	// usualCommonShare includes what lendMemory adds.
+	usualCommonShare = 8
 	// These two are of disk. Open replays the journals, and a lap replaces pages in proportion to the deltas that memory holds.
 	journalShare = 3
 	slackShare   = 4
@@ -83,6 +85,7 @@ func Open(options Options) (*Store, error) {
 		_ = s.closeFiles() // the failure matters more
 		return nil, err
 	}
+	s.lendMemory()
 	s.background.Go(s.tendWhenWanted)
 	return s, nil
 }
@@ -140,23 +143,23 @@ func newStore(options Options, m manifest) *Store {
 	for i := range s.log.rewriter.builders {
 		s.log.rewriter.builders[i].filterKey = m.filterKey
 	}
-	favoured := &cache{spareBytes: options.MemoryBytes / favouredShare}
+	s.favoured = &cache{spareBytes: options.MemoryBytes / favouredShare}
 	pinned := &cache{pinned: true}
-	common := newChoosyCache(options.MemoryBytes / commonShare)
+	s.common = newChoosyCache(options.MemoryBytes/commonShare, options.MemoryBytes/usualCommonShare)
 	for i := range s.tables {
 		t := &s.tables[i]
 		t.name = byte(i)
 		t.index.Store(emptyIndex())
 		t.packed = strings.IndexByte(options.Packed, byte(i)) >= 0
 		t.filtered = strings.IndexByte(options.Filtered, byte(i)) >= 0
-		t.cache = common
+		t.cache = s.common
 		if strings.IndexByte(options.Favoured, t.name) >= 0 {
-			t.cache = favoured
+			t.cache = s.favoured
 		}
 		if strings.IndexByte(options.Pinned, t.name) >= 0 {
 			t.cache = pinned
 		}
-		t.favoured = t.cache != common
+		t.favoured = t.cache != s.common
 	}
 	return s
 }

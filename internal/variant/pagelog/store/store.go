@@ -55,6 +55,8 @@ type Store struct {
 	mixer     *keyed.Mixer
 	tables    [0xff]table
 	segments  segments
+	// These are the caches of all tables but the pinned.
+	favoured, common *cache
 
 	// replayed says that a journal from before Open may remain.
 	replayed bool
@@ -121,6 +123,7 @@ func (s *Store) Switch() { s.switched.Store(true) }
 // Apply moves the store to a checkpoint. Every few times it checks that the files are still whole, and after any failure, which their loss may have caused.
 func (s *Store) Apply(checkpoint uint64, changes record.Batch) error {
 	err := s.apply(checkpoint, changes)
+	s.lendMemory()
 	s.applies++
 	if err == nil && s.applies%checkEvery != 0 {
 		return nil

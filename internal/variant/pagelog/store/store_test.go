@@ -129,7 +129,7 @@ func TestReadsWhilePagesMove(t *testing.T) {
 			return true
 		})
 	}
-	if accounted != 4<<20/commonShare || common.spareBytes < -maxPageBytes*2 {
+	if accounted != 4<<20/commonShare+common.borrowedBytes || common.spareBytes < -maxPageBytes*2 {
 		t.Errorf("the cache accounts for %d bytes, and has %d to spare", accounted, common.spareBytes)
 	}
 

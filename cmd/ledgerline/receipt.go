@@ -1,0 +1,164 @@
+package main
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path"
+	"path/filepath"
+	"time"
+
+	"ledgerline/client/archive"
+	"ledgerline/client/walk"
+	"ledgerline/internal/daemon/pki"
+	"ledgerline/internal/tools/evidence"
+	"ledgerline/meta"
+)
+
+// receiptPatience is the longest settling time that a receipt waits for, so as to show the files locked. It is a vault's default.
+const receiptPatience = time.Minute
+
+// checkReceiptPossible comes before the deposit, so that a slip costs no time.
+func checkReceiptPossible(in *invocation, file, remote string) error {
+	info, err := os.Lstat(file)
+	if err == nil && !info.Mode().IsRegular() {
+		return about(file, errors.New("it is not a regular file; name one"))
+	}
+	_, err = os.Stat(filepath.Dir(file))
+	if err != nil {
+		return err
+	}
+	if path.Clean("/"+remote) == "/" && len(in.Cells()) > 1 {
+		return advised{fmt.Errorf("%w: a receipt is one cell's, and the root is in several; deposit into a directory", meta.Invalid)}
+	}
+	_, err = in.Do(in.ctx, &meta.Request{Op: meta.OpStat, Flags: meta.NoLocator})
+	if errors.Is(err, meta.Invalid) {
+		return advised{fmt.Errorf("%w: a receipt needs rules 8; an administrator must run `ledgerline switch-rules 8`", err)}
+	}
+	return nil
+}
+
+// saveReceipt proves all that is at a path now. The file is replaced only by a whole receipt, which shows all that was sent.
+func saveReceipt(in *invocation, r *report, file, remote string, sent *evidence.Sent) error {
+	config, _, err := loadConfig()
+	if err != nil {
+		return err
+	}
+	trust, err := pki.ReadTrust(config.Authority)
+	if err != nil {
+		return err
+	}
+	top, whole, err := plainPath(in, remote)
+	if err != nil {
+		return err
+	}
+	_, vault, err := in.Usage(in.ctx, whole)
+	if err != nil && top.Type != meta.TypeSymlink {
+		return err
+	}
+	unlocked := 0
+	take := func() error {
+		unlocked = 0
+		return writeWhole(file, func(to io.Writer) error {
+			compare, unproven := sent.Compare(whole)
+			err := evidence.TakeReceipt(in.ctx, in.Client, trust, top.Inode, whole, to, func(d *evidence.Deposited) {
+				compare(d)
+				if vault.Mode != 0 && d.Type != archive.TypeNames[meta.TypeDirectory] && d.RetainMode == "" {
+					unlocked++
+				}
+			})
+			return cmp.Or(err, unproven())
+		})
+	}
+	err = take()
+	settling := time.Duration(vault.SettleMillis) * time.Millisecond
+	if err == nil && unlocked > 0 && settling <= receiptPatience {
+		r.note(fmt.Sprintf("waiting %v, so that the receipt shows the files locked", settling))
+		select {
+		case <-time.After(settling + 2*meta.GraceMillis*time.Millisecond):
+			err = take()
+		case <-in.ctx.Done():
+			err = in.ctx.Err()
+		}
+	}
+	if err == nil && unlocked > 0 {
+		r.warn("files that had not settled, and have no retention in the receipt: %d; run the command again after %v", unlocked, settling)
+	}
+	return err
+}
+
+// plainPath returns what is at a path, and the path that leads there through no symlink.
+func plainPath(in *invocation, remote string) (*meta.Attr, string, error) {
+	top, err := walk.Top(in.ctx, in.Client, remote)
+	if err != nil {
+		return nil, "", err
+	}
+	if top.IsDir() {
+		whole, err := in.PathOf(in.ctx, top.Attr.Inode)
+		return &top.Attr, whole, err
+	}
+	above, err := in.PathOf(in.ctx, top.Attr.Parent)
+	return &top.Attr, path.Join(above, path.Base(remote)), err
+}
+
+func writeWhole(file string, write func(io.Writer) error) error {
+	draft, err := os.CreateTemp(filepath.Dir(file), filepath.Base(file)+".partial-")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(draft.Name())
+	buffered := bufio.NewWriter(draft)
+	err = write(buffered)
+	err = errors.Join(err, buffered.Flush(), draft.Sync(), draft.Close())
+	if err == nil {
+		err = os.Rename(draft.Name(), file)
+	}
+	if err != nil {
+		return err
+	}
+	return syncFolder(filepath.Dir(file))
+}
+
+// openReceipt returns nil for any other file. It leaves a pipe unopened, for the reader of statuses.
+func openReceipt(name string) *os.File {
+	info, err := os.Stat(name)
+	if err != nil || !info.Mode().IsRegular() {
+		return nil
+	}
+	file, err := os.Open(name)
+	if err != nil {
+		return nil
+	}
+	prefix := make([]byte, len(evidence.ReceiptPrefix))
+	_, _ = file.ReadAt(prefix, 0) // a short file differs
+	if string(prefix) != evidence.ReceiptPrefix {
+		file.Close()
+		return nil
+	}
+	return file
+}
+
+// checkReceipt prints nothing of a receipt that is false, and so reads it twice.
+func checkReceipt(out *printer, trust pki.Trust, file io.ReadSeeker) error {
+	err := evidence.CheckReceipt(trust, file, func(*evidence.Deposited) {})
+	if err != nil {
+		return fmt.Errorf("the receipt is FALSE, or of another cluster: %w", err)
+	}
+	_, err = file.Seek(0, io.SeekStart)
+	if err != nil {
+		return err
+	}
+	return evidence.CheckReceipt(trust, file, func(d *evidence.Deposited) {
+		text := "proven: " + printable(d.Path)
+		if d.Digest != "" {
+			text += fmt.Sprintf(", %s bytes, sha256 %s", commas(d.Size), d.Digest)
+		}
+		if d.RetainMode != "" {
+			text += fmt.Sprintf(", %s until %s", d.RetainMode, d.RetainUntil.Format(time.RFC3339))
+		}
+		_ = out.record(d, text) // Flush reports a failure
+	})
+}
