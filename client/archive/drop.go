@@ -28,7 +28,7 @@ func DropTrash(ctx context.Context, c *client.Client, path string, o Observer, c
 		return meta.NotPermitted
 	}
 	d := &dropper{newPastReader(ctx, c.Bulk()), choose, map[uint64]meta.TrashKey{}, map[uint64]bool{}}
-	d.withExpired = true
+	d.withExpired, d.keepsToListings = true, true
 	count := func(t *meta.Trashed) {
 		o.Add(0)
 		dropped(t)
@@ -41,17 +41,15 @@ func DropTrash(ctx context.Context, c *client.Client, path string, o Observer, c
 }
 
 func (d *dropper) dropFiles(ctx context.Context, path string, o Observer, drop func(*meta.Trashed) error) error {
-	top, err := d.bulk.Client().Lstat(ctx, path)
-	if err == nil && top.Inode == meta.Root {
-		return d.bulk.EachTrashed(ctx, func(t *meta.Trashed) error { return d.consider(t, drop) })
-	}
-	if client.IsOutage(err) {
+	named, err := d.top(ctx, path, o)
+	if err != nil {
 		return err
 	}
-	named, err := d.top(ctx, path, o)
-	if err == nil {
-		err = d.dropBeneath(ctx, named, o, drop)
+	top := pastOf(named).live
+	if top != nil && top.Inode == meta.Root {
+		return d.bulk.EachTrashed(ctx, func(t *meta.Trashed) error { return d.consider(t, drop) })
 	}
+	err = d.dropBeneath(ctx, named, o, drop)
 	if err != nil || top == nil || top.Type != meta.TypeDirectory || top.Parent != meta.Root {
 		return err
 	}

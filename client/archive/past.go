@@ -98,6 +98,8 @@ type pastReader struct {
 	gauges []func() (*meta.Gauges, error)
 	// withExpired adds the records that cannot be brought back, but still take room.
 	withExpired bool
+	// keepsToListings says that a path which a listing can have shown means nothing else.
+	keepsToListings bool
 	// traitsOf tells apart the records that thinning must not take for alike.
 	traitsOf func(*trashed) traits
 	// lostDirectories gives what lostAndFound holds of lostCells. It is nil unless the reader shows that.

@@ -52,7 +52,7 @@ func (r *pastReader) top(ctx context.Context, whole string, o Observer) (*walk.E
 }
 
 func (r *pastReader) resolve(ctx context.Context, whole string, linksLeft int) (*walk.Entry, error) {
-	plain, err := walk.WithoutDotDot(ctx, r.bulk.Client(), whole)
+	plain, err := r.withoutDotDot(ctx, whole)
 	if err != nil {
 		return nil, err
 	}
@@ -78,17 +78,32 @@ func (r *pastReader) resolve(ctx context.Context, whole string, linksLeft int) (
 	return e, nil
 }
 
+// withoutDotDot has the cell follow the symlinks before a "..", so it looks at those first.
+func (r *pastReader) withoutDotDot(ctx context.Context, whole string) (string, error) {
+	names := namesIn(whole)
+	for len(names) > 0 && names[len(names)-1] != ".." {
+		names = names[:len(names)-1]
+	}
+	if len(names) > 0 {
+		err := refusePlanted(client.PassingRoot(ctx), r.bulk.Client(), strings.Join(names, "/"))
+		if err != nil {
+			return "", err
+		}
+	}
+	return walk.WithoutDotDot(ctx, r.bulk.Client(), whole)
+}
+
 func (r *pastReader) lookUp(ctx context.Context, dir *walk.Entry, name string, follows bool) (*past, error) {
 	entry, err := r.statIn(ctx, pastOf(dir).live, name, dir.Weight())
 	p := &past{live: entry, liveIn: pastOf(dir).liveGeneration(), isLink: follows && entry != nil && entry.Type == meta.TypeSymlink}
-	if p.isLink {
-		p.live, err = r.statIn(ctx, pastOf(dir).live, name, dir.Weight()|meta.Follow)
-	}
 	page := &pastPage{names: map[string]*past{name: p}}
 	for _, g := range pastOf(dir).beneath {
 		if err == nil {
 			err = r.readName(ctx, g, name, page)
 		}
+	}
+	if err == nil && p.isLink {
+		p.live, err = r.follow(ctx, path.Join(dir.Name, name), p.hadDirectory())
 	}
 	switch {
 	case err != nil:
@@ -101,6 +116,19 @@ func (r *pastReader) lookUp(ctx context.Context, dir *walk.Entry, name string, f
 		return nil, danglingLink{entry.Text}
 	}
 	return nil, danglingLink{dir.Name + "/" + entry.Text}
+}
+
+// follow returns where a symlink leads, or nil. A listing follows none, and shows a removed directory under the name that
+// a symlink has now. So that directory is all that the path means, if another user chose the symlink, or the reader keeps to listings.
+func (r *pastReader) follow(ctx context.Context, link string, hadDirectory bool) (*meta.Attr, error) {
+	if hadDirectory && r.keepsToListings {
+		return nil, nil
+	}
+	target, err := StatUnplanted(ctx, r.bulk.Client(), link)
+	if hadDirectory && errors.Is(err, ErrPlanted) || errors.Is(err, meta.NotDirectory) {
+		return nil, nil
+	}
+	return target, unlessGone(err)
 }
 
 func (p *past) hadDirectory() bool {

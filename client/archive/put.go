@@ -206,11 +206,30 @@ func (p *putter) locateTop(ctx context.Context, top *placing, remote string) (er
 		return errNeedsOwnPath
 	}
 	top.name = cmp.Or(name, ".")
-	top.in.attr, err = p.Session.MkdirAll(client.PassingRoot(ctx), cmp.Or(parent, "/"), 0o755)
+	ctx = client.PassingRoot(ctx)
+	if top.IsDir() {
+		err = p.checkWay(ctx, remote)
+	} else {
+		err = p.checkWay(ctx, parent)
+	}
+	if err == nil {
+		top.in.attr, err = p.Session.MkdirAll(ctx, cmp.Or(parent, "/"), 0o755)
+	}
+	if err == nil && p.isRoot {
+		top.in.attr, err = StatUnplanted(ctx, p.bulk.Client(), parent) // a symlink may have come since the check
+	}
 	if err == nil {
 		top.in.inVault, err = p.isVault(ctx, top.in.attr)
 	}
 	return err
+}
+
+// checkWay is for uid 0, which no mode stops, so that a user's symlink could lead it to anybody's files.
+func (p *putter) checkWay(ctx context.Context, remote string) error {
+	if !p.isRoot {
+		return nil
+	}
+	return refusePlanted(ctx, p.bulk.Client(), remote)
 }
 
 func (p *putter) isVault(ctx context.Context, dir *meta.Attr) (bool, error) {

@@ -150,7 +150,7 @@ func (u *undeleter) walk(top *walk.Entry, visit func(*walk.Entry) error, leave f
 
 // locate finds the directory in which a copy is to be. A removed one that is above the original too comes back as it was.
 func (u *undeleter) locate(above []*walk.Entry, top *walk.Entry, to string) (*restoredDirectory, string, error) {
-	plain, err := walk.WithoutDotDot(u.ctx, u.bulk.Client(), to)
+	plain, err := u.past.withoutDotDot(u.ctx, to)
 	if err != nil {
 		return nil, "", err
 	}

@@ -131,9 +131,6 @@ func TestAFileComesBackAsPrivateAsItsDirectoriesKeptIt(t *testing.T) {
 			if name == "/t/" {
 				want["/t/private/d/f"] = meta.Exists
 			}
-			if name == "/t/" && op == meta.OpSymlink { // which leads to the root, where the tree is met again
-				want["/t/t/g"], want["/t/t/private/d/f"] = meta.Exists, meta.Exists
-			}
 			r.failed(want)
 		}
 		r.send(meta.Request{Op: meta.OpRename, Path: "/t", ToPath: op.String()})

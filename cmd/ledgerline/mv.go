@@ -53,7 +53,7 @@ func (m mover) move(from, to string) error {
 	if err = m.checkTarget(from, source, to); err != nil {
 		return err
 	}
-	err = m.session.Rename(m.ctx, from, to, m.flags)
+	err = m.rename(from, to)
 	if errors.Is(err, meta.Invalid) {
 		return fmt.Errorf("%w: a directory cannot move into itself, and the root, . and .. cannot move", err)
 	} else if err != nil {
@@ -61,6 +61,18 @@ func (m mover) move(from, to string) error {
 	}
 	m.made[to] = true
 	return m.out.record(map[string]string{"from": from, "to": to}, "")
+}
+
+func (m mover) rename(from, to string) (err error) {
+	request := &meta.Request{Op: meta.OpRename, Flags: m.flags}
+	request.At, request.Path, err = m.placeToRemove(from)
+	if err == nil {
+		request.ToAt, request.ToPath, err = m.placeToRemove(to)
+	}
+	if err == nil {
+		_, err = m.session.Do(m.ctx, request)
+	}
+	return err
 }
 
 // checkTarget refuses what a shell's mv does, and a bare rename would not.

@@ -1,10 +1,11 @@
 package main
 
 import (
-	"fmt"
-	"slices"
+	"errors"
+	"path"
 	"strings"
 
+	"ledgerline/client/archive"
 	"ledgerline/meta"
 )
 
@@ -12,36 +13,23 @@ import (
 // It refuses one that passes another user's symlink: a lock protects only real paths, so she could later make this one name something else.
 // The caller must keep to the inode that it returns.
 func (in *invocation) statForLock(path string) (*meta.Attr, error) {
-	request := meta.Request{Op: meta.OpStat, At: meta.Root}
-	rest := namesIn(path)
-	for links := 0; links <= meta.HeavySymlinks; {
-		request.Path = ""
-		if len(rest) > 0 {
-			request.Path, rest = rest[0], rest[1:]
-		}
-		reply, err := in.Do(in.ctx, &request)
-		if err != nil {
-			return nil, err
-		}
-		switch found := &reply.Attr; {
-		case found.Type != meta.TypeSymlink && len(rest) == 0:
-			return found, nil
-		case found.Type != meta.TypeSymlink:
-			request.At = found.Inode
-		case found.UID != 0 && found.UID != in.User().UID:
-			return nil, advised{fmt.Errorf("%w: %s is a symlink to %s, which uid %d could later point elsewhere; give the real path",
-				meta.NotPermitted, printable(request.Path), printable(found.Text), found.UID)}
-		default:
-			links++
-			rest = slices.Concat(namesIn(found.Text), rest)
-			if strings.HasPrefix(found.Text, "/") {
-				request.At = meta.Root
-			}
-		}
+	attr, err := archive.StatUnplanted(in.ctx, in.Client, path)
+	if errors.Is(err, archive.ErrPlanted) {
+		return nil, advised{err}
 	}
-	return nil, meta.Loop
+	return attr, err
 }
 
-func namesIn(path string) []string {
-	return strings.FieldsFunc(path, func(c rune) bool { return c == '/' })
+// placeToRemove returns where a request finds a name that is to be removed or replaced. No mode stops uid 0, so a user's symlink
+// could lead it to anybody's files. It is given the directory's number, which she cannot change meanwhile.
+func (in *invocation) placeToRemove(whole string) (at uint64, name string, err error) {
+	dir, name := path.Split(strings.TrimRight(whole, "/"))
+	if in.User().UID != 0 || strings.Trim(dir, "/") == "" {
+		return meta.Root, whole, nil
+	}
+	found, err := in.statForLock(dir)
+	if err != nil {
+		return 0, "", err
+	}
+	return found.Inode, name, nil
 }

@@ -46,3 +46,23 @@ func TestLsFailsOnADirectoryBehindASymlinkThatItMayNotFollow(t *testing.T) {
 		t.Errorf("the symlink itself gave %v", err)
 	}
 }
+
+func TestRootRemovesAndReplacesNothingThroughAUsersSymlink(t *testing.T) {
+	_, c, s := startWithSession(t)
+	ctx := t.Context()
+	must(s.MkdirAll(ctx, "/deeds/box/empty", 0o700))
+	must(s.Mkdir(ctx, "/ada", 0o777))
+	must(s.Do(ctx, &meta.Request{Op: meta.OpSymlink, Path: "/ada/hers", Value: "/deeds", As: &gatewaytest.User.User}))
+	must(s.Symlink(ctx, "/deeds", "/own"))
+	for _, line := range []string{"rm -rf /ada/hers/box", "rmdir /ada/hers/box/empty", "mv /ada/hers/box /deeds/other", "mv -T /deeds/box/empty /ada/hers/box/moved"} {
+		if err := runLine(t, io.Discard, line); err == nil {
+			t.Errorf("%s succeeded", line)
+		}
+	}
+	must(c.Stat(ctx, "/deeds/box/empty"))
+	for _, line := range []string{"rm /ada/hers", "mv /own/box /own/other", "rm -r /own/other"} {
+		if err := runLine(t, io.Discard, line); err != nil {
+			t.Errorf("%s gave %v", line, err)
+		}
+	}
+}

@@ -50,16 +50,16 @@ func init() {
 	root.AddCommand(writing(cmd, func(in *invocation) error {
 		r := &remover{invocation: in, bulk: in.session.Bulk(), flags: override(), report: newReport(in, cmd, "removed")}
 		return r.report.eachTree(in.args, func(path string) error {
-			var err error
-			if strings.HasSuffix(path, "/") {
+			at, name, err := in.placeToRemove(path)
+			if err == nil && strings.HasSuffix(path, "/") {
 				_, err = in.entry(path)
 			}
 			if err == nil {
-				err = r.remove(in.ctx, meta.OpUnlink, &walk.Entry{Name: path})
+				err = r.remove(in.ctx, &meta.Request{Op: meta.OpUnlink, At: at, Path: name})
 			}
 			if *recursive && errors.Is(err, meta.IsDirectory) {
 				var gone bool
-				gone, err = r.removeTree(path)
+				gone, err = r.removeTree(path, &meta.Request{Op: meta.OpStat, At: at, Path: name})
 				if err == nil && !gone {
 					return nil // the report has why
 				}
@@ -88,8 +88,7 @@ func placeOf(op meta.Op, e *walk.Entry) *meta.Request {
 	return request
 }
 
-func (r *remover) remove(ctx context.Context, op meta.Op, e *walk.Entry) error {
-	request := placeOf(op, e)
+func (r *remover) remove(ctx context.Context, request *meta.Request) error {
 	request.Flags |= r.flags
 	_, err := r.bulk.Do(ctx, request)
 	if err == nil {
@@ -99,12 +98,12 @@ func (r *remover) remove(ctx context.Context, op meta.Op, e *walk.Entry) error {
 }
 
 // removeTree removes all that it can, like rm.
-func (r *remover) removeTree(path string) (gone bool, err error) {
-	attr, err := r.Lstat(r.ctx, path)
+func (r *remover) removeTree(path string, stat *meta.Request) (gone bool, err error) {
+	found, err := r.Do(r.ctx, stat)
 	if err != nil {
 		return false, err
 	}
-	note := new(emptying)
+	attr, note := &found.Attr, new(emptying)
 	var ctx context.Context
 	r.rmdirs, ctx = errgroup.WithContext(r.ctx)
 	r.rmdirs.SetLimit(rmdirsAtOnce)
@@ -135,7 +134,7 @@ func (r *remover) checkInPlace(ctx context.Context, dir *walk.Entry) error {
 func (r *remover) removeFiles(ctx context.Context, page *walk.Page) error {
 	return page.Each(func(e *walk.Entry) error {
 		if !e.IsDir() {
-			err := r.remove(ctx, meta.OpUnlink, e)
+			err := r.remove(ctx, placeOf(meta.OpUnlink, e))
 			if isOutage(err) {
 				return e.About(err)
 			}
@@ -182,7 +181,7 @@ func (r *remover) removeDirectory(ctx context.Context, dir *walk.Entry, failure 
 		if note.kept.Load() {
 			return nil
 		}
-		return r.note(dir, r.remove(ctx, meta.OpRmdir, dir))
+		return r.note(dir, r.remove(ctx, placeOf(meta.OpRmdir, dir)))
 	})
 	return nil
 }
