@@ -84,9 +84,6 @@ func CheckOpen(ctx context.Context, c *client.Client) error {
 // A user is refused with ErrStrongKeys if her keys can destroy contents.
 func Open(ctx context.Context, c *client.Client, where string) (*Store, error) {
 	s, err := OpenReadOnly(ctx, c, where)
-	if err == nil {
-		err = s.announce(ctx)
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -100,8 +97,21 @@ func Open(ctx context.Context, c *client.Client, where string) (*Store, error) {
 	return s, nil
 }
 
-// OpenReadOnly is Open for a caller that must write nothing to the store. So it leaves no trace by which a clone would be noticed.
+// OpenReadOnly is Open for a caller that only reads, and so tries no keys. If the store takes them, it still leaves
+// the traces by which a collection in another history of the cluster knows to spare what this one reads.
 func OpenReadOnly(ctx context.Context, c *client.Client, where string) (*Store, error) {
+	s, err := OpenUnnoticed(ctx, c, where)
+	if err == nil {
+		err = s.announce(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// OpenUnnoticed is Open for a caller that looks at the store itself, and needs no contents. It writes nothing there.
+func OpenUnnoticed(ctx context.Context, c *client.Client, where string) (*Store, error) {
 	a, err := presentAssignment(ctx, c)
 	if err == nil {
 		err = a.checkOpen()

@@ -76,7 +76,11 @@ func TestACloneThatHasOnlyOpenedTheStoreIsNoticed(t *testing.T) {
 	eachBackend(t, func(t *testing.T, where string) {
 		for what, use := range map[string]func(a *archive) error{
 			"a command": func(a *archive) error { return a.open("") },
-			"up":        func(a *archive) error { return blob.Resume(t.Context(), a.client) },
+			"a read-only mount": func(a *archive) error {
+				_, err := blob.OpenReadOnly(t.Context(), a.client, "")
+				return err
+			},
+			"up": func(a *archive) error { return blob.Resume(t.Context(), a.client) },
 		} {
 			a := newArchive(t, where)
 			shared := a.save("shared", "text")

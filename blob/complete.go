@@ -212,6 +212,7 @@ func (in *inspection) verifyFile(ctx context.Context, o origin, file *meta.Attr,
 }
 
 func (s *Store) hasHashes(ctx context.Context, o origin, file *meta.Attr) (bool, error) {
+	s.uncache(ctx, o.hashesOrigin().name)
 	_, err := s.getHashes(ctx, o, file)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrCorrupt) {
 		return false, nil
@@ -271,7 +272,7 @@ func (in *inspection) knownClusters() []string {
 
 // measure reads a blob, as it is stored unless the origin has its key.
 func (s *Store) measure(ctx context.Context, o origin) (size uint64, digest meta.Digest, err error) {
-	stored, err := s.get(ctx, o.name)
+	stored, err := s.getUncached(ctx, o.name)
 	if err != nil {
 		return 0, digest, err
 	}

@@ -2,13 +2,14 @@ package blob
 
 import (
 	"context"
+	"fmt"
 
 	"ledgerline/client"
 	"ledgerline/meta"
 )
 
 // Duplicate is Put for the contents that a trash record names. The copy has a name of its own, so the old blob stays dead.
-// Where the store can make it, by a link or inside the bucket, only the piece hashes are read.
+// The store makes it where it can, by a link or inside the bucket. It fails as Check does unless those contents are intact.
 func (s *Store) Duplicate(ctx context.Context, file, former *meta.Attr) (client.Content, error) {
 	former, err := s.located(ctx, former)
 	if err != nil {
@@ -22,12 +23,12 @@ func (s *Store) Duplicate(ctx context.Context, file, former *meta.Attr) (client.
 	if err != nil {
 		return client.Content{}, err
 	}
-	var hashes []byte
-	if hasRoot {
-		hashes, err = s.getHashes(ctx, from, former)
-	}
+	hashes, err := s.checkBlob(ctx, from, former, func(int) error { return ctx.Err() })
 	if err != nil {
-		hashes, _ = s.rehash(ctx, from, former, nil) // a damaged blob comes back as it is, for a repair
+		return client.Content{}, fmt.Errorf("reading %q in %s: %w", from.name, s.where, err)
+	}
+	if !hasRoot {
+		hashes = nil
 	}
 	o, err := s.newOrigin(ctx, file, hashes != nil, nil)
 	if err != nil {

@@ -82,7 +82,7 @@ func (in *inspection) checkMarked(ctx context.Context, m markRecord) error {
 	if err != nil {
 		return err
 	}
-	stored, err := in.next.get(ctx, name)
+	stored, err := in.next.getUncached(ctx, name)
 	if err != nil {
 		return err
 	}

@@ -247,12 +247,12 @@ func TestANewStoreMustHaveThePieceHashes(t *testing.T) {
 	a.as(gatewaytest.Admin).readsByRanges(file, text)
 }
 
-func TestTheCopyOfADamagedBlobGetsNoRootThatVouchesForIt(t *testing.T) {
+func TestADamagedBlobIsNotDuplicated(t *testing.T) {
 	a, ctx := newArchive(t, t.TempDir()), t.Context()
 	removed := a.write("f", largeText(1))
 	a.Overwrite(ctx, blobName(removed), []byte(largeText(2)))
 	a.Overwrite(ctx, blobName(removed)+".hashes", nil)
 	restored := must(a.session.Create(ctx, "restored", 0o644, client.Content{}))
-	_, err := a.Read(ctx, a.point(restored.Inode, must(a.Duplicate(ctx, restored, removed))))
-	a.fails(err, blob.ErrCorrupt, "reading the copy")
+	_, err := a.Duplicate(ctx, restored, removed)
+	a.fails(err, blob.ErrCorrupt, "making the copy")
 }

@@ -219,15 +219,17 @@ func TestABucketThatNeedsNoKeysIsRefused(t *testing.T) {
 	a.fails(a.trust(open.URL+"/archive"), nil, "setting it on the administrator's word")
 }
 
-func TestAReadOnlyOpeningWritesNothing(t *testing.T) {
+func TestAReadOnlyOpeningWritesNothingButItsTrace(t *testing.T) {
 	a, b := newArchive(t, t.TempDir()), newFakeBucket(t)
 	b.limitUser(t, manualsPolicy())
 	must(0, a.tryUser(b.where))
 	a.Store = must(blob.Open(t.Context(), a.client, ""))
 	file, before := a.save("f", "text"), b.shows("", "<Key>")
+	traces := b.shows("", "/opened-")
+	must(blob.OpenUnnoticed(t.Context(), a.client, ""))
 	a.Store = must(blob.OpenReadOnly(t.Context(), a.dial(gatewaytest.User), ""))
 	a.holds(file, "text")
-	if after := b.shows("", "<Key>"); after != before {
+	if after := b.shows("", "<Key>"); after != before+1 || b.shows("", "/opened-") != traces+1 {
 		t.Errorf("%d objects have become %d", before, after)
 	}
 }

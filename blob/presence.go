@@ -18,5 +18,6 @@ func (s *Store) CheckPresent(ctx context.Context, file *meta.Attr) error {
 	if file.Size == 0 {
 		return s.find(ctx, o.name)
 	}
+	s.uncache(ctx, o.name)
 	return s.getRange(ctx, o.name, make([]byte, 1), int64(file.Size-1))
 }

@@ -9,13 +9,11 @@ import (
 	"io/fs"
 	"os"
 
-	"golang.org/x/sys/unix"
-
 	"ledgerline/meta"
 )
 
 // Check reads a file's contents back, and tells a Meter of each piece. It fails with ErrCorrupt, fs.ErrNotExist, ErrHashes,
-// ErrForeign, ErrCold, ErrNoAnswer or ErrAway, or with whatever keeps this one blob from being read. A folder's blob is read from the disk, and not from the kernel's cache.
+// ErrForeign, ErrCold, ErrNoAnswer or ErrAway, or with whatever keeps this one blob from being read. A folder's blob is read from the disk or the server, and not from the kernel's cache.
 func (s *Store) Check(ctx context.Context, file *meta.Attr, meter Meter) error {
 	if file.Digest == (meta.Digest{}) {
 		return nil
@@ -44,6 +42,7 @@ func (s *Store) checkBlob(ctx context.Context, o origin, file *meta.Attr, meter 
 
 func (s *Store) checkHashes(ctx context.Context, o origin, file *meta.Attr) error {
 	err := s.readOrBlame(ctx, file.Inode, func() error {
+		s.uncache(ctx, o.hashesOrigin().name)
 		_, err := s.getHashes(ctx, o, file)
 		return err
 	})
@@ -71,14 +70,11 @@ func (s *Store) RemakeHashes(ctx context.Context, file *meta.Attr, meter Meter) 
 
 // rehash compares a blob with its file's digest and root, and returns its piece hashes only if both match.
 func (s *Store) rehash(ctx context.Context, o origin, file *meta.Attr, meter Meter) ([]byte, error) {
-	stored, err := s.get(ctx, o.name)
+	stored, err := s.getUncached(ctx, o.name)
 	if err != nil {
 		return nil, err
 	}
 	defer stored.Close()
-	if onDisk, is := stored.(*os.File); is {
-		_ = unix.Fadvise(int(onDisk.Fd()), 0, 0, unix.FADV_DONTNEED) // it is only a hint
-	}
 	sum := checksum{newHasher(o.root != ""), meter}
 	err = eachBlock(o.contents(stored, file.Size), func(data []byte) error {
 		_, err := sum.Write(data)
@@ -115,11 +111,19 @@ func (s *Store) OpenReplica(ctx context.Context, where string) (*Replica, error)
 // Repair replaces a file's blob with the replica's, once that has been found to match the voted digest.
 // The file itself does not change, so it may be locked. The temporary folder must have room for it.
 func (s *Store) Repair(ctx context.Context, file *meta.Attr, from *Replica) error {
+	return s.RepairAs(ctx, file, file, from)
+}
+
+// RepairAs is Repair from the replica's blob of a twin, which has the same size and digest, as the original of an undeleted file has.
+func (s *Store) RepairAs(ctx context.Context, file, twin *meta.Attr, from *Replica) error {
+	if twin.Size != file.Size || twin.Digest != file.Digest {
+		return ErrCorrupt
+	}
 	o, err := s.originOf(ctx, file)
 	if err != nil {
 		return err
 	}
-	good, err := from.store.Fetch(ctx, file)
+	good, err := from.store.Fetch(ctx, twin)
 	if err != nil {
 		return fmt.Errorf("in %s: %w", from.store.where, err)
 	}

@@ -42,8 +42,8 @@ func TestARootThatAnOlderGatewayLetThroughIsNotBelieved(t *testing.T) {
 	isRefused("f", "a root without the salt")
 
 	restored := must(a.session.Create(ctx, "restored", 0o644, client.Content{}))
-	a.point(restored.Inode, must(a.Duplicate(ctx, restored, planted)))
-	isRefused("restored", "in an administrator's copy")
+	_, err := a.Duplicate(ctx, restored, planted)
+	a.fails(err, blob.ErrCorrupt, "an administrator's copy")
 
 	// It is only the salt that she lacked.
 	var known struct{ Salt string }

@@ -19,7 +19,7 @@ A clone that has never written to the store changes nothing that the original ca
 `up`, and every command that opens the store, leave a trace. The supported way to put a cluster on a shelf is `export`, whose mark keeps its contents.
 
 `mount --read-only` left a trace too, though its help said that it wrote nothing. Either could have been changed. We kept the help's promise, since people mount a copy that way to leave it untouched, and such a mount saves nothing that could be lost.
-The price: a deployment's clone that is only ever mounted read-only stays unnoticed, as it already did on a store that took no writes.
+The price: a deployment's clone that is only ever mounted read-only stays unnoticed, as it already did on a store that took no writes. That lost data, and [was undone](bugs/OPS10-collect-took-a-running-clones-contents.md).
 
 ## `export` copies no contents
 

@@ -365,12 +365,19 @@ func (p *putter) isStored(s *source, found *meta.Attr) (bool, error) {
 		err = p.Store.Check(p.ctx, found, func(int) error { return p.ctx.Err() })
 	}
 	switch {
-	case err == nil, errors.Is(err, blob.ErrHashes):
+	case isIntact(err):
 		return true, nil
-	case errors.Is(err, blob.ErrForeign), errors.Is(err, blob.ErrCorrupt), errors.Is(err, fs.ErrNotExist), errors.Is(err, unix.EIO):
+	case errors.Is(err, blob.ErrForeign), isLost(err):
 		return false, nil
 	}
 	return false, fmt.Errorf("its copy could not be read back: %w", err)
+}
+
+// isIntact and isLost take the outcome of a check of contents. Any other says nothing of them.
+func isIntact(err error) bool { return err == nil || errors.Is(err, blob.ErrHashes) }
+
+func isLost(err error) bool {
+	return errors.Is(err, blob.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.EIO)
 }
 
 // hasChanged compares two looks at a local file. Its ctime also moves when it gains or loses a name.

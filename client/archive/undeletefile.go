@@ -21,6 +21,7 @@ var (
 	errWithheld   = fmt.Errorf("%w: the audit log records who opens a file, and these contents can be opened no more, so an administrator must bring them back", meta.NotPermitted)
 	// errPartInPlace says that a write by name cannot make a part.
 	errPartInPlace = fmt.Errorf("%w: it was only a part of a deposit then, so its owner must bring it back; or use --to", meta.NotPermitted)
+	errLostInTrash = errors.New("its contents are damaged or missing in the store; `ledgerline verify DIRECTORY --repair-from COPY` mends the trash too")
 	errSplit       = errors.New("it is back as a file of its own, since it could not be linked to its other names")
 )
 
@@ -197,7 +198,7 @@ func (r *restoring) holdsIt(found *meta.Attr) bool {
 		return true
 	}
 	// If the store is at fault, bringing the record back says so.
-	return r.openStore() == nil && r.Store.CheckPresent(r.ctx, found) == nil
+	return r.openStore() == nil && isIntact(r.Store.Check(r.ctx, found, nil))
 }
 
 // isCopy reports whether a file is all that a new one for an entry would be.
@@ -414,7 +415,15 @@ func (r *restoring) duplicate(file *meta.Attr) (client.Content, error) {
 	if err != nil {
 		return client.Content{}, err
 	}
-	return r.Store.Duplicate(r.ctx, file, former)
+	if former.Size >= largeBytes {
+		r.large <- struct{}{}
+		defer func() { <-r.large }()
+	}
+	content, err := r.Store.Duplicate(r.ctx, file, former)
+	if isLost(err) {
+		err = fmt.Errorf("%w: %w", errLostInTrash, err)
+	}
+	return content, err
 }
 
 func isBlob(text string) bool {

@@ -36,7 +36,7 @@ To mount in the background, or from /etc/fstab, install this program under the n
 		Args:    cobra.ExactArgs(1),
 	}
 	m := newMounter(cmd)
-	cmd.Flags().BoolVar(&m.readOnly, "read-only", false, "refuse every change with EROFS, and write nothing to the store")
+	cmd.Flags().BoolVar(&m.readOnly, "read-only", false, "refuse every change with EROFS, and store no contents")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		err := m.applyOptions()
 		if err != nil {

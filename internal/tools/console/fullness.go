@@ -213,7 +213,7 @@ func measureStore(ctx context.Context, cluster *client.Client) (storeRoom, error
 		return storeRoom{IsBucket: true}, nil
 	}
 	// Its marker shows that this machine's folder of that name is the store.
-	store, err := blob.OpenReadOnly(ctx, cluster, where)
+	store, err := blob.OpenUnnoticed(ctx, cluster, where)
 	if err != nil {
 		return storeRoom{}, err
 	}

@@ -88,14 +88,14 @@ helper_fails 32 "lacks the marker" "$config" rw -o "store=$PWD/scratch"
 sbin/mount.ledgerline "$config" rw -sfnv -o unknown
 [[ $(mounts_on rw) == 0 ]]
 
-# A read-only mount writes nothing to a store that would take it.
-traces=$(find "$CLUSTER/contents" -name 'opened-*' | sort)
+# A read-only mount leaves its trace in a store that takes it, so that a clone is noticed.
 for option in --read-only -oro; do
+	traces=$(find "$CLUSTER/contents" -name 'opened-*' | wc -l)
 	coproc ledgerline mount --config "$config" "$option" ro
 	server=$!
 	read -r _ <&"${COPROC[0]}"
 	fails "Read-only file system" mkdir ro/refused
 	umount -n ro
 	wait "$server"
+	[[ $(find "$CLUSTER/contents" -name 'opened-*' | wc -l) -gt $traces ]]
 done
-[[ $(find "$CLUSTER/contents" -name 'opened-*' | sort) == "$traces" ]]
