@@ -37,7 +37,7 @@ type auditMode struct {
 	knownUntil time.Duration
 }
 
-// Audit returns the state of the audit log of the cell with an index. That is zero under rules 7.
+// Audit returns the state of the audit log of the cell with an index. That is zero before rules 9.
 func (c *Client) Audit(ctx context.Context, cell int) (*meta.Audit, error) {
 	k, err := c.cell(cell)
 	if err != nil {

@@ -13,23 +13,27 @@ const (
 	// Rules5 and Rules6 are not executed either. Release 0.6.0 switches their cells to Rules7.
 	Rules5 Rules = 5
 	Rules6 Rules = 6
-	// Rules7 is what an upgraded cell follows until it is switched (spec/SPEC.md §19).
+	// Rules7 and Rules8 are what a cell of release 0.6.0 or 0.7.0 follows until it is switched (spec/SPEC.md §19).
 	Rules7 Rules = 7
-	// Rules8 is spec/SPEC.md.
 	Rules8 Rules = 8
+	// Rules9 is spec/SPEC.md.
+	Rules9 Rules = 9
 )
 
 // This release executes every version from OldestRules through NewestRules.
 const (
 	OldestRules Rules = 7
-	NewestRules Rules = 8
+	NewestRules Rules = 9
 )
 
 // Needs returns the oldest rules that know every operation, field and flag that
 // r uses. Under older ones it is answered Invalid and leaves no retry record,
 // just as a program that cannot decode it would answer.
 func (r *Request) Needs() Rules {
-	if r.Flags >= Whole || r.Unanswered != 0 || r.Op >= OpAudit {
+	switch {
+	case r.Op >= OpAudit:
+		return Rules9
+	case r.Flags >= Whole || r.Unanswered != 0:
 		return Rules8
 	}
 	return OldestRules

@@ -61,7 +61,7 @@ func build() error {
 
 // The runner runs this test before any other, so that the compiler starves no cell.
 func TestTheProgramsBuild(t *testing.T) {
-	all := []func() (string, error){current, release4, release5, release6, buildBackdoor, buildFlooder}
+	all := []func() (string, error){current, release4, release5, release6, release7, buildBackdoor, buildFlooder}
 	releases, err := filepath.Glob("testdata/releases/*/edits.toml")
 	setUp(t, err)
 	for _, edits := range releases {

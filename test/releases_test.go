@@ -28,11 +28,12 @@ var (
 	stranger         = edited("stranger")
 )
 
-// These are the commits of releases 0.4.0, 0.5.0 and 0.6.0. Only a cell of the last is upgraded in place.
+// These are the commits of releases 0.4.0 to 0.7.0. Only a cell of the last two is upgraded in place.
 const (
 	release4Commit = "95de1ea83774fe61ee40b2efce56860aaf11c3a8"
 	release5Commit = "5b613b91288b6acfd2c3f3faa0ce9ffdfed929ee"
 	release6Commit = "758365944a50ee6e70b9c70b0c757148eb62b35f"
+	release7Commit = "1270936f0959f4a048e71d2e4d67ce69c53569de"
 )
 
 var errNoHistory = errors.New("this test builds an earlier release, and so needs a clone with its history: git fetch --unshallow")
@@ -48,7 +49,7 @@ func lacksHistory() bool {
 	return string(shallow) == "true\n" && exec.Command("git", "cat-file", "-e", release4Commit).Run() != nil
 }
 
-// release4, release5 and release6 are built from the repository's history.
+// release4 to release7 are built from the repository's history.
 func release4() (string, error) {
 	return buildEarlier("4", release4Commit, letTheRigIn, "./cmd/ledgerline", "./cmd/ledgerline-executor-...")
 }
@@ -59,6 +60,10 @@ func release5() (string, error) {
 
 func release6() (string, error) {
 	return buildEarlier("6", release6Commit, unchanged, "./cmd/ledgerline", "./cmd/ledgerlined", "./cmd/ledgerline-executor-...")
+}
+
+func release7() (string, error) {
+	return buildEarlier("7", release7Commit, unchanged, "./cmd/ledgerline", "./cmd/ledgerlined", "./cmd/ledgerline-executor-...")
 }
 
 // letTheRigIn has the gateway of 0.4.0 take its bare protocol by today's name too, which the rig's client offers.

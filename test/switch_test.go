@@ -28,18 +28,26 @@ import (
 // These tests run earlier releases' own programs.
 
 func TestACellOfTheLastReleaseIsUpgradedAndSwitchedUnderLoad(t *testing.T) {
-	r := start(t, setup{machines: 3, release: release6})
+	upgradeAndSwitch(t, release7, meta.Rules8)
+}
+
+func TestACellOfRules7IsUpgradedAndSwitchedUnderLoad(t *testing.T) {
+	upgradeAndSwitch(t, release6, meta.Rules7)
+}
+
+func upgradeAndSwitch(t *testing.T, from release, rules meta.Rules) {
+	r := start(t, setup{machines: 3, release: from})
 	expectNothingLost := r.holdStores()
-	h := r.fillFixtures(release6, r.Deployment())
+	h := r.fillFixtures(from, r.Deployment())
 	for _, text := range []string{"first", "second", "third"} {
 		h.save(text)
 	}
-	h.expectRefusal("m1", "switch-rules", fmt.Sprint(meta.Rules7+1))
+	h.expectRefusal("m1", "switch-rules", fmt.Sprint(rules+1))
 
 	// The folders are still young, and reach back to the cell's first round.
 	h.rollTo(current)
 	h.expectWhole()
-	h.rollTo(release6)
+	h.rollTo(from)
 	h.expectWhole()
 	r.age()
 	h.rollTo(current)
@@ -212,9 +220,12 @@ func (r *rig) switchUnmigrated(rules meta.Rules) {
 
 func (r *rig) switchToNewest() {
 	r.Helper()
-	r.awaitAttested(meta.NewestRules)
-	r.mustCommand("switch-rules", fmt.Sprint(meta.NewestRules))
-	r.await("the newest rules", func(s cell.Status) bool { return s.Whole() && s.Rules == meta.NewestRules })
+	present := r.await("the cell's rules", func(s cell.Status) bool { return s.Rules != 0 }).Rules
+	for rules := present + 1; rules <= meta.NewestRules; rules++ {
+		r.awaitAttested(rules)
+		r.mustCommand("switch-rules", fmt.Sprint(rules))
+		r.await(fmt.Sprint("rules ", rules), func(s cell.Status) bool { return s.Whole() && s.Rules == rules })
+	}
 }
 
 func isAway(n cell.Node) bool { return n.Role == "down" || n.Role == "rebuilding" }

@@ -23,7 +23,8 @@ import (
 // would be judged a liar during an upgrade. docs/developing/VERSIONS.md says what to do instead.
 var fingerprints = map[meta.Rules]string{
 	7: "fbff14dcab0c96ee81260f53",
-	8: "78581a09b014bbbe38b0864b",
+	8: "00838aba5a29230b4315ac23",
+	9: "78581a09b014bbbe38b0864b",
 }
 
 func TestNoRuleChangesWithoutANewVersion(t *testing.T) {
@@ -60,6 +61,8 @@ func limitsOf(rules meta.Rules) []int64 {
 	}
 	if rules >= meta.Rules8 {
 		limits = append(limits, meta.KeptArrivals, meta.FreeRetries, meta.SpareRetries, meta.PurgeFollows, meta.EndSlackMillis)
+	}
+	if rules >= meta.Rules9 {
 		limits = append(limits, meta.AuditPageBytes, meta.TrimPages, meta.MaxAuditLimit)
 	}
 	return limits
@@ -114,7 +117,7 @@ type script struct {
 }
 
 func (s *script) lastOp() meta.Op {
-	if s.rules == meta.Rules7 {
+	if s.rules < meta.Rules9 {
 		return meta.OpReleaseCache
 	}
 	return meta.LastOp

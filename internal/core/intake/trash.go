@@ -140,7 +140,7 @@ func (v *trashView) show(records []meta.Trashed, more bool, cursor uint64) {
 		v.finish(meta.TrashReply(records, more, cursor))
 		return
 	}
-	v.ask(operator, meta.Request{Op: meta.OpAudit}, func(log *meta.Reply) { // rules 7 answer INVALID
+	v.ask(operator, meta.Request{Op: meta.OpAudit}, func(log *meta.Reply) { // INVALID before rules 9
 		for i := range records {
 			if a := &records[i].Attr; a.Locator != "" && log.Audit != nil && log.Audit.Mode == meta.AuditOpens {
 				a.Locator = meta.WithheldLocator

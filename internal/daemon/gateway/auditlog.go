@@ -28,7 +28,7 @@ type auditMode struct {
 
 // readAuditLog returns nil if the cell's rules have none, or it does not answer.
 func (g *gateway) readAuditLog(ctx context.Context) *meta.Audit {
-	if g.Rules() < meta.Rules8 {
+	if g.Rules() < meta.Rules9 {
 		return nil
 	}
 	reply, err := g.doOwn(ctx, meta.Request{Op: meta.OpAudit})

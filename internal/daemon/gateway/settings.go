@@ -140,7 +140,7 @@ func (g *gateway) readSettings(ctx context.Context) (*clusterSettings, error) {
 		if err == nil {
 			s.AuditMode, s.AuditLimit = reply.Audit.Mode, reply.Audit.Limit
 		}
-		if err == meta.Invalid { // under rules 7
+		if err == meta.Invalid { // before rules 9
 			return nil
 		}
 		return err

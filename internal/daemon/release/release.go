@@ -15,7 +15,7 @@ import (
 )
 
 // Name is this release's, for people. Nothing is decided by it.
-const Name = "0.7.0"
+const Name = "0.8.0"
 
 // This release's nodes read, and its wardens write, these versions of
 // process.Config and of the descriptors that come with it. Version 1 is that of the

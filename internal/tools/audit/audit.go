@@ -71,12 +71,9 @@ func Start(ctx context.Context, c *client.Client, s *client.Session, settings Se
 		return meta.Vault{}, errNoOperator
 	}
 	for cell, name := range c.Cells() {
-		_, history, err := c.Bulk().RootHistory(ctx, cell)
+		_, err := askCell(ctx, c, cell, &meta.Request{Op: meta.OpAudit})
 		if err != nil {
-			return meta.Vault{}, err
-		}
-		if history == nil {
-			return meta.Vault{}, fmt.Errorf("%s follows rules 7, which have no audit log; `ledgerline switch-rules 8` comes first", name)
+			return meta.Vault{}, fmt.Errorf("%s: %w", name, err)
 		}
 	}
 	vault, err := makeVault(ctx, c, s, settings.Keep)

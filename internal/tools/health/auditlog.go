@@ -30,7 +30,7 @@ func readAuditLogs(ctx context.Context, c *client.Client, status *client.Status)
 	logs := make([]*AuditLog, len(status.Cells))
 	var asking sync.WaitGroup
 	for index, cell := range status.Cells {
-		if !Answers(cell) || cell.Rules < meta.Rules8 {
+		if !Answers(cell) || cell.Rules < meta.Rules9 {
 			continue
 		}
 		asking.Go(func() {

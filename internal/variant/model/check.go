@@ -307,7 +307,7 @@ func (a *audit) checkFeeds() {
 func (a *audit) checkVersion() {
 	hasAny := a.switched() != 0 || a.gauge(meta.GaugeSwitchedAt, 0) != 0 || a.gauge(meta.GaugeSwept, 0) != 0 || a.arrivalCount() != 0
 	a.require(!a.isVersion7() || !hasAny, "a state of version 7 has records of version 8")
-	a.require(a.rules != meta.Rules8 || a.switched() > 0, "no round has noted the switch")
+	a.require(a.rules < meta.Rules8 || a.switched() > 0, "no round has noted the switch")
 }
 
 func (a *audit) checkMoves() {

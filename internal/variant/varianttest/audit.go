@@ -14,7 +14,7 @@ import (
 
 // tendAuditLog now and then does what an operator and an archiver would. The log is mostly on, with room.
 func (g *generator) tendAuditLog() {
-	if !g.audits || !g.followsRules8() || !g.oneIn(25) {
+	if !g.audits || g.rig.next.Rules < meta.Rules9 || !g.oneIn(25) {
 		return
 	}
 	log := g.rig.ask(meta.Request{Op: meta.OpAudit}).Audit

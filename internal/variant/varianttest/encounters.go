@@ -35,7 +35,7 @@ var encountersOf = map[meta.Rules]encounters{
 		"a long reach":                   {"Hold OK", "Retain OK", "Unhold OK"},
 		"too wide a reach":               {"Hold OK", "Retain OK", "Unhold OK"},
 	},
-	meta.Rules8: {
+	meta.Rules9: {
 		anything: {
 			"Create+Abandon OK", "Mknod+Abandon OK", "Symlink+Abandon OK", "Mkdir+Abandon OK", "Create+NoSymlinks LOOP", "Rename+NoSymlinks LOOP",
 			"Rename+Whole VERSION_MISMATCH", "Rename+Whole NOT_PERMITTED", "Rename+AndRetain NOT_PERMITTED", "Rename+AndHold NOT_PERMITTED",
