@@ -140,6 +140,7 @@ func (a assignment) open(ctx context.Context, c *client.Client, where string) (*
 	if err != nil {
 		return nil, fmt.Errorf("%w; the cluster keeps its contents in %s", err, a.Where)
 	}
+	s.locateBy(a)
 	return s, nil
 }
 
@@ -432,13 +433,14 @@ func (s *Store) enrol(ctx context.Context, cells []*cell) error {
 // record gives a cell the store, if its assignment is as expected, and then has the store bear the marker of the cell's founding.
 func (s *Store) record(ctx context.Context, k *cell, expected func(*assignment) bool) error {
 	var founding string
+	seen := s.place()
 	err := update(ctx, s.client, k.index, func(a *assignment) error {
 		if !expected(a) {
 			return errOvertaken
 		}
 		founding = cmp.Or(a.Founding, rand.Text())
 		*a = assignment{Where: s.where, Cluster: s.cluster, ID: s.id, Edition: s.firstEdition, Policy: s.policy, Marks: a.Marks, Founding: founding, Home: k.now, Salt: a.Salt}
-		a.Salt = cmp.Or(a.Salt, rand.Text())
+		a.Salt, a.Place = cmp.Or(a.Salt, rand.Text()), seen
 		return nil
 	})
 	if err != nil {
@@ -492,6 +494,9 @@ func Resume(ctx context.Context, c *client.Client) error {
 	}
 	if moved {
 		return errors.Join(fmt.Errorf("%w, so %s may be the original's", ErrMoved, cells[0].Where), forgotten, err)
+	}
+	if err == nil {
+		err = followPlace(ctx, c)
 	}
 	if err != nil || len(unknown) == 0 {
 		return errors.Join(forgotten, err)

@@ -42,6 +42,9 @@ type assignment struct {
 	// Moved says that `up` has found itself elsewhere, which only an administrator can see.
 	Moved bool `json:"moved,omitempty"`
 
+	// Place tells a folder from a copy at the same path (place.go).
+	Place place `json:"place,omitzero"`
+
 	// Policy is that of a bucket (policy.go).
 	Policy policyCheck `json:"policy,omitempty"`
 

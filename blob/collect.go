@@ -239,6 +239,7 @@ func (k *collector) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	_ = k.Claim(ctx) // or else the next run does
 	return k.adoptMarks(ctx)
 }
 

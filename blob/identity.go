@@ -17,11 +17,15 @@ const malformedAddress = "an address that could not be opened"
 func (s *Store) Identity() string { return s.id + "/" + s.firstEdition }
 
 // Address is the folder or bucket at which this machine reaches the store.
-func (s *Store) Address() string { return s.where }
+func (s *Store) Address() string { return withoutLastSlash(s.where) }
 
 // OtherAddress returns where the store was opened, unless that is known to be the place which the cluster names.
 // A copy has every marker of its original, so what is at another address may be either.
+// A folder that is known to be a copy counts as another address, whatever its path.
 func (s *Store) OtherAddress() string {
+	if s.IsCopy() {
+		return withoutLastSlash(s.where)
+	}
 	if s.assigned == "" {
 		return ""
 	}

@@ -77,6 +77,8 @@ type backend interface {
 type Store struct {
 	// assigned is the address that the cluster named, if the store was opened at one that the caller gave.
 	assigned string
+	// isCopy says that the folder is not at the place which the cluster has noted (place.go).
+	isCopy atomic.Bool
 
 	backend
 	client *client.Client

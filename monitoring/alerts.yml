@@ -125,6 +125,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "No console tells the results of verify, so damaged contents would raise no alert"}
 
+      - alert: StoreTakesNoSaves
+        expr: max(ledgerline_contents_unsavable) > 0
+        for: 15m
+        labels: {severity: page}
+        annotations: {summary: "The store of contents takes no saves"}
+
       - alert: VerifyIncomplete
         expr: max(ledgerline_verify_incomplete_runs) > 0
         for: 15m

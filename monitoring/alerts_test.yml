@@ -111,6 +111,18 @@ tests:
         eval_time: 1445m
         exp_samples: [{labels: '{alertname="UpgradeUnfinished"}', value: 1}]
 
+  - name: a store that takes no saves alerts once that has lasted
+    interval: 1m
+    input_series:
+      - {series: 'ledgerline_contents_unsavable', values: "0 1x20"}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="StoreTakesNoSaves"}', value: 1}]
+
   - name: collect is overdue where records lapse now, unless the trash has no contents
     interval: 1m
     input_series:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"ledgerline/client"
@@ -15,7 +16,8 @@ const maxReasonRunes = 1000
 
 // KeepFailure notes that a run of a path could not begin or go on, so that no status takes the run before it for the last word.
 // otherAddress is empty for the cluster's own. Verify and Watch call it themselves.
-// It does its best, for uid 0 alone, and keeps nothing of a run that was stopped or of a path that is mistyped.
+// It does its best, for uid 0 alone, and keeps nothing of a run that was stopped or of a mistyped path,
+// which is one that leads nowhere and has never been verified.
 func KeepFailure(ctx context.Context, s *client.Session, name, otherAddress string, failure error) {
 	books := s.Bulk()
 	c := books.Client()
@@ -24,12 +26,6 @@ func KeepFailure(ctx context.Context, s *client.Session, name, otherAddress stri
 	}
 	ctx, cancel := context.WithTimeout(ctx, lastNoteTime)
 	defer cancel()
-	if !client.IsOutage(failure) {
-		_, err := c.Stat(ctx, name)
-		if errors.As(err, new(meta.Code)) && !client.IsOutage(err) {
-			return
-		}
-	}
 	whole, err := WholePath(ctx, c, name)
 	if err != nil {
 		return
@@ -39,6 +35,16 @@ func KeepFailure(ctx context.Context, s *client.Session, name, otherAddress stri
 		return
 	}
 	about := subject{whole, otherAddress}
+	hasRecord := func(r *record) bool { return r.subject() == about }
+	if slices.ContainsFunc(records, func(r *record) bool { return r.hasAddress(otherAddress) }) {
+		about.store = ""
+	}
+	if !client.IsOutage(failure) && !slices.ContainsFunc(records, hasRecord) {
+		_, err := c.Stat(ctx, name)
+		if errors.As(err, new(meta.Code)) && !client.IsOutage(err) {
+			return
+		}
+	}
 	makeRoom(ctx, books, records, about)
 	failed := &Failure{time.Now().UTC(), fmt.Sprintf("%.*s", maxReasonRunes, failure.Error())}
 	_, _ = changeRecord(ctx, books, about, func(r *record) { r.Failed = failed }) // the caller reports the run's own error

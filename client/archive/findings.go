@@ -264,7 +264,7 @@ func readSet(ctx context.Context, bulk *client.Bulk) (*badSet, error) {
 			return &badSet{files: map[uint64]storedFinding{}}, nil
 		}
 		latest := slices.Max(names)
-		reply, err := bulk.Do(ctx, onRoot(meta.OpGetXattr, latest))
+		reply, err := readRoot(ctx, bulk, meta.OpGetXattr, latest)
 		if errors.Is(err, meta.NoAttribute) {
 			continue // it has a successor by now
 		}

@@ -30,8 +30,12 @@ type Fixity struct {
 	Unfinished *Result  `json:"unfinished,omitempty"`
 	// Failed is a run that has failed since the last one finished.
 	Failed *Failure `json:"failed,omitempty"`
-	// Superseded says that a run of a path above has begun and finished since all of these, and so speaks for this one.
+	// Superseded says that a run of a path above, or of the same directory by its new name, has begun and finished since all of these, and so speaks for this one.
 	Superseded bool `json:"superseded,omitempty"`
+	// IsOfWhole says that the last runs of the paths which have it have together covered the whole tree. Only MarkWhole sets it.
+	IsOfWhole bool `json:"-"`
+	// top is the inode that the path led to, or 0 if an older release made the runs.
+	top uint64
 	// Due is when the next run of a schedule should begin.
 	Due time.Time `json:"due,omitzero"`
 }
@@ -59,7 +63,8 @@ func (f Fixity) LastHeard() time.Time {
 
 // supersedes lets a run at the cluster's own address speak for any other.
 func (r *record) supersedes(f Fixity) bool {
-	covers := isWithin(f.Path, string(r.Path)) && (len(r.Store) == 0 || string(r.Store) == f.Store)
+	isRenamed := r.Top != 0 && r.Top == f.top
+	covers := (isWithin(f.Path, string(r.Path)) || isRenamed) && (len(r.Store) == 0 || string(r.Store) == f.Store)
 	return covers && len(r.Results) > 0 && r.Results[0].Began.After(f.LastHeard())
 }
 
@@ -71,7 +76,7 @@ func (r *record) due() time.Time {
 }
 
 func (r *record) fixity() Fixity {
-	f := Fixity{Path: string(r.Path), Store: string(r.Store), Failed: r.Failed, Parts: r.partFindings(), Results: append([]Result{}, r.Results...), Due: r.due()}
+	f := Fixity{Path: string(r.Path), Store: string(r.Store), Failed: r.Failed, Parts: r.partFindings(), Results: append([]Result{}, r.Results...), Due: r.due(), top: r.Top}
 	f.IsOnlyLook = len(r.Store) > 0 && r.EverySeconds == 0 && !r.MayBeHome
 	if r.Unfinished != nil {
 		f.Unfinished = &r.Unfinished.Result
@@ -80,7 +85,7 @@ func (r *record) fixity() Fixity {
 }
 
 // History returns the results that are kept, by path. Each bad file counts once: for the nearest of those paths above it,
-// or else for the root. Only uid 0 is shown any.
+// or else for the root. Only uid 0 and administrators are shown any.
 func History(ctx context.Context, c *client.Client) ([]Fixity, error) {
 	return HistoryOf(ctx, c, "")
 }

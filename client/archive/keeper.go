@@ -79,7 +79,8 @@ func (v *verifier) changeRecord(ctx context.Context, change func(*record)) (*met
 		if v.Every > 0 {
 			r.EverySeconds = v.everySeconds()
 		}
-		r.MayBeHome = v.via != atHome
+		r.MayBeHome, r.Top = v.via != atHome, v.now.Top
+		r.noteAddress(v.Store.Address())
 		change(r)
 	})
 }
@@ -131,6 +132,9 @@ func (v *verifier) saveFindings(ctx context.Context) error {
 	})
 	if err != nil {
 		return err
+	}
+	if v.via == atHome {
+		_ = v.judge.Claim(ctx) // so that no copy at the same path ends these findings; or else the next collection does
 	}
 	v.overflow += left
 	for _, f := range found {

@@ -19,12 +19,13 @@ import (
 )
 
 // The results of verifying a path are an extended attribute of the root. So they are voted on, backed up and seen from every
-// machine. Only uid 0 can read or write one of this name.
+// machine. Only uid 0 can read or write one of this name, and an administrator reads as that.
 const (
 	recordPrefix = "trusted.ledgerline.verify."
 	// maxRecords leaves the root room for other attributes.
-	maxRecords = 32
-	maxResults = 36
+	maxRecords   = 32
+	maxResults   = 36
+	maxAddresses = 4
 	// guardedTries is how often a change of a record yields to other changes of the root.
 	guardedTries = 4
 )
@@ -88,6 +89,10 @@ type record struct {
 	Store []byte `json:"store,omitempty"`
 	// MayBeHome says that the last run at that other address did not reach the cluster's own, and so may have read the cluster's store.
 	MayBeHome bool `json:"may_be_home,omitempty"`
+	// Addresses are the latest by which runs have reached the cluster's own store, such as symlinks. Once that is lost, nothing else shows where they led.
+	Addresses [][]byte `json:"addresses,omitempty"`
+	// Top is the inode that the path led to when a run last began.
+	Top uint64 `json:"top,omitempty"`
 	// Results are the finished ones, latest first. Only release 0.5.0 writes Open, and a checkpoint's Found.
 	Results []Result `json:"results,omitempty"`
 	Open    findings `json:"open,omitzero"`
@@ -101,6 +106,16 @@ type record struct {
 }
 
 func (r *record) subject() subject { return subject{string(r.Path), string(r.Store)} }
+
+func (r *record) hasAddress(address string) bool {
+	return slices.ContainsFunc(r.Addresses, func(known []byte) bool { return string(known) == address })
+}
+
+func (r *record) noteAddress(address string) {
+	if len(r.Store) == 0 && !r.hasAddress(address) {
+		r.Addresses = slices.Insert(r.Addresses[:min(len(r.Addresses), maxAddresses-1)], 0, []byte(address))
+	}
+}
 
 // checkpoint is how far a run has come.
 type checkpoint struct {
@@ -157,9 +172,21 @@ func onRoot(op meta.Op, name string) *meta.Request {
 	return &meta.Request{Op: op, At: meta.Root, Name: name}
 }
 
+// readRoot reads for uid 0 if the caller is an administrator, so that every administrator is shown the same.
+func readRoot(ctx context.Context, bulk *client.Bulk, op meta.Op, name string) (*meta.Reply, error) {
+	request := onRoot(op, name)
+	if c := bulk.Client(); c.IsAdmin() && !c.IsOperator() {
+		request.As = new(meta.User)
+	}
+	return bulk.Do(ctx, request)
+}
+
+// IsShownResults reports whether History tells a client anything.
+func IsShownResults(c *client.Client) bool { return c.IsAdmin() || c.User().UID == 0 }
+
 // rootXattrs returns the names that have a prefix, in order.
 func rootXattrs(ctx context.Context, bulk *client.Bulk, prefix string) ([]string, error) {
-	reply, err := bulk.Do(ctx, onRoot(meta.OpListXattr, ""))
+	reply, err := readRoot(ctx, bulk, meta.OpListXattr, "")
 	if err != nil {
 		return nil, err
 	}
@@ -168,7 +195,7 @@ func rootXattrs(ctx context.Context, bulk *client.Bulk, prefix string) ([]string
 
 // readRecord returns nil if there is none. The next run of its path replaces one that cannot be decoded.
 func readRecord(ctx context.Context, bulk *client.Bulk, name string) (*record, error) {
-	reply, err := bulk.Do(ctx, onRoot(meta.OpGetXattr, name))
+	reply, err := readRoot(ctx, bulk, meta.OpGetXattr, name)
 	if err != nil && !errors.Is(err, meta.NoAttribute) {
 		return nil, err
 	}
@@ -180,7 +207,7 @@ func readRecord(ctx context.Context, bulk *client.Bulk, name string) (*record, e
 	return r, nil
 }
 
-// readRecords returns none to a caller other than uid 0. It reads them side by side, for a caller who is far away.
+// readRecords returns none unless IsShownResults. It reads them side by side, for a caller who is far away.
 func readRecords(ctx context.Context, bulk *client.Bulk) ([]*record, error) {
 	names, err := rootXattrs(ctx, bulk, recordPrefix)
 	if err != nil {

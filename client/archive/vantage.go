@@ -39,6 +39,13 @@ func (here vantage) and(there vantage) vantage {
 	return atHome
 }
 
+// locateStore does not wait for a first cell that is down, since the volumes of the others can be read without it.
+func (v *verifier) locateStore(ctx context.Context) {
+	brief, cancel := context.WithTimeout(ctx, homeTime)
+	defer cancel()
+	v.Store.Locate(brief)
+}
+
 // chooseJudge lets the cluster's own address decide what enters and leaves the set, if this machine reaches it.
 func (v *verifier) chooseJudge(ctx context.Context) {
 	v.judge = v.Store
@@ -56,7 +63,7 @@ func (v *verifier) chooseJudge(ctx context.Context) {
 	}()
 	select {
 	case home := <-opened:
-		if home != nil {
+		if home != nil && !home.IsCopy() {
 			v.judge = home
 			v.via = atHome
 		}

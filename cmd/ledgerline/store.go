@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	storeVariable = "LEDGERLINE_STORE"
+	storeVariable = blob.AddressVariable
 	// localStoreName is the store that `up` makes in its folder.
 	localStoreName = "contents"
 	// localStoreMode keeps other Unix users out, since whoever can read the store

@@ -85,7 +85,7 @@ A run with --store may be reading a copy, so it is kept apart, and ends no alarm
 	}
 }
 
-// keepFailure is for a run that could not open its stores. given is the address that it was told to read, if any.
+// keepFailure is for a run that could not begin. given is the address that it was told to read, if any.
 func (v *verifyRun) keepFailure(in *invocation, given string, failure error) {
 	if in.User().UID != 0 || isOutage(failure) || errors.Is(failure, blob.ErrNoStore) {
 		return
@@ -113,7 +113,9 @@ func (v *verifyRun) run(in *invocation) error {
 	if in.User().UID != 0 && (v.Resume || v.Every > 0) {
 		v.warn("only uid 0 can keep results, so each run begins afresh and shows in no status")
 	}
-	if v.Store.OtherAddress() != "" && in.User().UID == 0 {
+	if v.Store.IsCopy() {
+		v.note("note: " + printable(v.Store.Address()) + " is a copy of the folder that was set, so this run says nothing of the cluster's store; if the copy has taken its place, run `ledgerline store set`")
+	} else if v.Store.OtherAddress() != "" && in.User().UID == 0 {
 		v.note("note: " + printable(v.Store.OtherAddress()) + " may be a copy, so this run is kept apart from those of the cluster's own address")
 	}
 	if v.Every == 0 {
@@ -124,6 +126,7 @@ func (v *verifyRun) run(in *invocation) error {
 	}
 	_, err := in.Stat(in.ctx, v.path)
 	if err != nil {
+		v.keepFailure(in, v.Store.OtherAddress(), err)
 		return about(v.path, err)
 	}
 	return archive.Watch(in.ctx, in.Client, v.Verification, v.path, v.report, func(result archive.Result, err error) error {
@@ -195,7 +198,7 @@ func describeResult(r archive.Result) string {
 func describeFixity(f archive.Fixity, results, findings int) string {
 	lines := []string{printable(f.Path)}
 	if f.Store != "" {
-		lines[0] += " at " + printable(f.Store) + " (not the cluster's own address)"
+		lines[0] += " at " + printable(f.Store) + " (not known to be the cluster's own store)"
 	}
 	if f.Failed != nil {
 		lines = append(lines, f.Failed.At.Format(time.RFC3339)+": FAILED: "+printable(f.Failed.Reason))
@@ -228,8 +231,8 @@ func describeFixity(f archive.Fixity, results, findings int) string {
 }
 
 func showHistory(in *invocation, only string) error {
-	if in.User().UID != 0 {
-		return fmt.Errorf("%w: only uid 0 is shown the results that are kept", meta.NotPermitted)
+	if !archive.IsShownResults(in.Client) {
+		return fmt.Errorf("%w: only uid 0 and administrators are shown the results that are kept", meta.NotPermitted)
 	}
 	whole, err := archive.WholePath(in.ctx, in.Client, only)
 	if err != nil {

@@ -37,7 +37,8 @@ type state struct {
 	Contents *health.Verified   `json:"contents,omitempty"`
 	Trash    []archive.TrashSum `json:"trash,omitempty"`
 	// Store is the room of the store of contents.
-	Store reading[storeRoom] `json:"store"`
+	Store        reading[storeRoom] `json:"store"`
+	takesNoSaves bool
 	// isSure says that the results of verify have been read, and are fresh.
 	isSure bool
 }
@@ -81,6 +82,7 @@ type console struct {
 	extrasAt time.Time
 	// reading is nil unless one is under way.
 	reading chan health.Extras
+	trial   health.StoreTrial
 	// pageAskedAt is askedAt without the scrapers.
 	pageAskedAt atomic.Int64
 	store       probe[storeRoom]
@@ -163,7 +165,7 @@ func (c *console) poll(ctx context.Context, cluster *client.Client) error {
 func (c *console) observe(now time.Time, status *client.Status, traffic []client.Traffic) {
 	before := c.state.Load().Cells
 	next := &state{At: now, Contents: c.extras.Verified(), Trash: c.extras.Trash, isSure: c.extras.Doubt == nil && !c.extrasAt.IsZero()}
-	next.Store = c.store.at(now)
+	next.Store, next.takesNoSaves = c.store.at(now), c.extras.TakesNoSaves()
 	for i, judged := range health.Judge(status, c.extras) {
 		m := c.memoryOf(judged.Name)
 		judged.Ejections = withoutSubjects(judged.Ejections)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ledgerline/client"
+	"ledgerline/client/archive"
 	"ledgerline/internal/tools/health"
 )
 
@@ -20,7 +21,7 @@ var errFirstCellSilent = errors.New("the first cell did not answer")
 // readExtras keeps the findings that it has if the cell does not answer. It reports whether it has held up
 // the page, which only a first reading does, since there is no verdict without one.
 func (c *console) readExtras(ctx context.Context, cluster *client.Client, status *client.Status) (hasWaited bool) {
-	if cluster.User().UID != 0 {
+	if !archive.IsShownResults(cluster) {
 		return false
 	}
 	if !health.Answers(status.Cells[0]) {
@@ -35,7 +36,7 @@ func (c *console) readExtras(ctx context.Context, cluster *client.Client, status
 		reading := make(chan health.Extras, 1)
 		c.reading = reading
 		go func() {
-			extras, _ := health.ReadExtras(ctx, cluster, status)
+			extras, _ := health.ReadExtras(ctx, cluster, status, &c.trial)
 			reading <- extras
 		}()
 	}

@@ -31,14 +31,30 @@ func (c *console) serveMetrics(w http.ResponseWriter, r *http.Request) {
 		add("incomplete_runs", "Runs that failed or missed paths, and that no later run has made good.", float64(sum.Incomplete))
 		add("unchecked_paths", "Paths that the last runs left unchecked, external files included.", float64(sum.Unchecked))
 	}
-	add("files", "Files that the last finished run read.", float64(sum.Last.Files))
+	isWhole := 0.0
+	if sum.IsWhole {
+		isWhole = 1
+	}
+	add("whole", "1 if the last runs have covered the whole tree.", isWhole)
+	add("files", "Files that the last check of the whole tree read, or else the last run of a part.", float64(sum.Last.Files))
 	add("bytes", "Bytes that it read.", float64(sum.Last.Bytes))
 	add("ended_timestamp_seconds", "When it ended, or 0.", float64(max(sum.Last.Ended.Unix(), 0)))
 	add("due_timestamp_seconds", "When the next scheduled run should begin, or 0. It stays until that run has ended.", float64(max(sum.Due.Unix(), 0)))
+	if now.isSure {
+		registerStore(registry, now.takesNoSaves)
+	}
 	for _, trash := range now.Trash {
 		registerTrash(registry, trash)
 	}
 	promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP(w, r)
+}
+
+func registerStore(registry *prometheus.Registry, takesNoSaves bool) {
+	gauge := prometheus.NewGauge(prometheus.GaugeOpts{Name: "ledgerline_contents_unsavable", Help: "1 if the store of contents is closed, or takes no saves from this machine."})
+	if takesNoSaves {
+		gauge.Set(1)
+	}
+	registry.MustRegister(gauge)
 }
 
 func registerTrash(registry *prometheus.Registry, sum archive.TrashSum) {

@@ -57,9 +57,7 @@ func Judge(status *client.Status, extras Extras) []Cell {
 		if i < len(extras.AuditLogs) {
 			c.addAuditLog(extras.AuditLogs[i])
 		}
-		if extras.Closed != nil {
-			c.alarm("no contents can be saved: %v; unless `ledgerline store set` is running, run it", extras.Closed)
-		}
+		c.addStore(extras)
 		c.conclude()
 	}
 	return cells

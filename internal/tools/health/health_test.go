@@ -23,11 +23,12 @@ func TestWhatTheRunsOfVerifyComeTo(t *testing.T) {
 		want  string
 	}{
 		{ran("/larger", "", 1, archive.Result{Files: 900}), "clean 1 [healthy healthy]"},
-		{ran("/a", "", 6, archive.Result{Unchecked: 1, Missed: 1}), "unchecked 0 [degraded degraded]"},
-		{ran("/external", "", 6, archive.Result{Unchecked: 1}), "unchecked 0 [healthy healthy]"},
+		{ran("/empty", "", 6, archive.Result{}), "clean 1 [healthy healthy]"},
+		{ran("/a", "", 6, archive.Result{Unchecked: 1, Missed: 1}), "unchecked 1 [degraded degraded]"},
+		{ran("/external", "", 6, archive.Result{Unchecked: 1}), "unchecked 1 [healthy healthy]"},
 		{ran("/", "/copy", 6, archive.Result{Files: 7}), "clean 1 [healthy healthy]"},
 		{ran("/", "/copy", 6, archive.Result{Bad: 1}), "damaged elsewhere 1 [healthy healthy]"},
-		{ran("/vault", "", 6, archive.Result{Parts: 1}), "parts 0 [healthy healthy]"},
+		{ran("/vault", "", 6, archive.Result{Parts: 1}), "parts 1 [healthy healthy]"},
 		{archive.Fixity{Failed: failure}, "failed 1 [degraded degraded]"},
 		{archive.Fixity{Failed: failure, Superseded: true}, "clean 1 [healthy healthy]"},
 		{archive.Fixity{Failed: failure, Store: "/copy", IsOnlyLook: true}, "failed 1 [healthy healthy]"},

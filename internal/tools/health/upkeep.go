@@ -33,19 +33,20 @@ const (
 	collectCommand = "collect"
 )
 
-// isVerifyOverdue goes by the schedules, or else by the last run that ended, or else by the time for which the first cell has served.
+// isVerifyOverdue goes by the schedules, or else by the last reading of the whole tree, or else by any run, or else by the time for which the first cell has served.
 func isVerifyOverdue(first client.CellStatus, contents []archive.Fixity) bool {
-	var due, ended time.Time
+	var ended time.Time
+	whole := wholeOf(contents)
+	if len(whole) > 0 {
+		ended = sumOf(whole).Ended
+	}
 	for _, f := range contents {
-		if f.Superseded || f.IsOnlyLook || len(f.Results) == 0 {
-			continue
-		}
-		ended = later(ended, f.Results[0].Ended)
-		if !f.Due.IsZero() && (due.IsZero() || f.Due.Before(due)) {
-			due = f.Due
+		// A run of the root at another address may be all that can watch the store.
+		if !f.Superseded && !f.IsOnlyLook && len(f.Results) > 0 && (len(whole) == 0 || f.Path == "/") {
+			ended = later(ended, f.Results[0].Ended)
 		}
 	}
-	switch {
+	switch due := dueOf(contents); {
 	case !due.IsZero():
 		return first.WallTime.Sub(due) > verifyGrace
 	case !ended.IsZero():

@@ -23,6 +23,8 @@ func TestWhenVerifyIsOverdue(t *testing.T) {
 	}
 	superseded, look := ran(90, 60), ran(1, 0)
 	superseded.Superseded, look.IsOnlyLook = true, true
+	whole := ran(38, 0)
+	whole.Path = "/"
 	for name, c := range map[string]struct {
 		days time.Duration
 		runs []archive.Fixity
@@ -35,6 +37,8 @@ func TestWhenVerifyIsOverdue(t *testing.T) {
 		"a long schedule":                     {99, []archive.Fixity{ran(80, 6)}, false},
 		"a short schedule that has stopped":   {9, []archive.Fixity{ran(9, 8)}, true},
 		"a schedule that a wider run follows": {99, []archive.Fixity{superseded, ran(1, 0)}, false},
+		"a recent run of a part":              {99, []archive.Fixity{whole, ran(1, 0)}, true},
+		"a schedule of a part":                {99, []archive.Fixity{whole, ran(1, -1)}, true},
 		"a look at a copy":                    {99, []archive.Fixity{look}, true},
 	} {
 		first := client.CellStatus{WallTime: now, LeaseTimeMS: uint64((c.days * day).Milliseconds())}

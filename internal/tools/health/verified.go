@@ -22,16 +22,22 @@ const (
 	Unfinished Condition = "unfinished"
 	// Unverified says that no run at the cluster's own address has finished.
 	Unverified Condition = "unverified"
-	Clean      Condition = "clean"
+	// Overdue says that what is known is too old.
+	Overdue Condition = "overdue"
+	// Partial says that nothing bad was found, but that no run, nor several between them, has covered the whole tree.
+	Partial Condition = "partial"
+	Clean   Condition = "clean"
 )
 
 // Verified sums up the runs of verify. It names no path.
 type Verified struct {
 	Condition Condition `json:"condition"`
 	Bad       uint64    `json:"bad"`
-	// Last is the last run that finished at the cluster's own address.
-	Last archive.Result `json:"last,omitzero"`
-	// Elsewhere is the last that finished at another, if that was later.
+	// Last is the last reading of the whole tree at the cluster's own address. If several runs made it, it has their sums, and the times of the first.
+	// Unless IsWhole, there has been none, and it is the last run of a part.
+	Last    archive.Result `json:"last,omitzero"`
+	IsWhole bool           `json:"whole"`
+	// Elsewhere is the last run that finished at another, if that was later.
 	Elsewhere archive.Result `json:"elsewhere,omitzero"`
 
 	// These are about each path's last run, unless a later one has covered that path.
@@ -42,7 +48,7 @@ type Verified struct {
 	// Incomplete counts the runs that raise an alarm, because they failed or missed something.
 	Incomplete int `json:"incomplete"`
 
-	// Due is the earliest of any schedule.
+	// Due is the earliest of any schedule. A schedule of a part does not put off the rest.
 	Due time.Time `json:"due,omitzero"`
 }
 
@@ -66,11 +72,68 @@ func (e Extras) Verified() *Verified {
 			v.Incomplete++
 		}
 	}
+	if whole := wholeOf(e.Contents); len(whole) > 0 {
+		v.Last, v.IsWhole = sumOf(whole), true
+	}
 	if v.Last.Ended.After(v.Elsewhere.Ended) {
 		v.Elsewhere = archive.Result{}
 	}
-	v.Condition = v.condition(e.Doubt)
+	v.Due = dueOf(e.Contents)
+	v.Condition = v.condition(e)
 	return v
+}
+
+// wholeOf returns the paths whose last runs have covered the tree between them, or nil.
+func wholeOf(contents []archive.Fixity) (whole []archive.Fixity) {
+	var root []archive.Fixity
+	for _, f := range contents {
+		if f.IsOfWhole {
+			whole = append(whole, f)
+		}
+		if f.Path == "/" && f.Store == "" && len(f.Results) > 0 {
+			root = append(root, f)
+		}
+	}
+	if whole == nil {
+		return root
+	}
+	return whole
+}
+
+func sumOf(whole []archive.Fixity) archive.Result {
+	sum := whole[0].Results[0]
+	for _, f := range whole[1:] {
+		r := f.Results[0]
+		sum.Began, sum.Ended = earlier(sum.Began, r.Began), earlier(sum.Ended, r.Ended)
+		sum.Files += r.Files
+		sum.Bytes += r.Bytes
+		sum.Bad += r.Bad
+		sum.Repaired += r.Repaired
+		sum.Unchecked += r.Unchecked
+		sum.Missed += r.Missed
+		sum.Parts += r.Parts
+	}
+	return sum
+}
+
+// dueOf returns zero if there is no schedule.
+func dueOf(contents []archive.Fixity) (due time.Time) {
+	isWholeScheduled := false
+	for _, f := range contents {
+		if !f.Superseded && !f.Due.IsZero() {
+			due = earlier(due, f.Due)
+			isWholeScheduled = isWholeScheduled || f.Path == "/"
+		}
+	}
+	if due.IsZero() || isWholeScheduled {
+		return due
+	}
+	for _, f := range wholeOf(contents) {
+		if f.Due.IsZero() {
+			due = earlier(due, f.Results[0].Ended.Add(verifyEvery))
+		}
+	}
+	return due
 }
 
 func (v *Verified) add(f archive.Fixity) {
@@ -81,9 +144,6 @@ func (v *Verified) add(f archive.Fixity) {
 	}
 	if len(f.Results) > 0 && f.Results[0].Ended.After(last.Ended) {
 		*last = f.Results[0]
-	}
-	if !f.Superseded && !f.Due.IsZero() && (v.Due.IsZero() || f.Due.Before(v.Due)) {
-		v.Due = f.Due
 	}
 }
 
@@ -97,11 +157,11 @@ func (v *Verified) addGaps(f archive.Fixity) {
 	}
 }
 
-func (v *Verified) condition(doubt error) Condition {
+func (v *Verified) condition(e Extras) Condition {
 	switch {
 	case v.Bad > 0:
 		return Damaged
-	case doubt != nil:
+	case e.Doubt != nil:
 		return Unknown
 	case !v.FailedAt.IsZero():
 		return Failed
@@ -115,6 +175,10 @@ func (v *Verified) condition(doubt error) Condition {
 		return Unfinished
 	case v.Last.Ended.IsZero():
 		return Unverified
+	case e.IsVerifyOverdue:
+		return Overdue
+	case !v.IsWhole:
+		return Partial
 	}
 	return Clean
 }
@@ -124,4 +188,12 @@ func later(a, b time.Time) time.Time {
 		return a
 	}
 	return b
+}
+
+// earlier takes the zero time for none.
+func earlier(a, b time.Time) time.Time {
+	if a.IsZero() || b.Before(a) {
+		return b
+	}
+	return a
 }

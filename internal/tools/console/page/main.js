@@ -130,8 +130,10 @@ function condition(c, isHeard) {
   if (c.condition === "unchecked") return html("span.tag.warn", "not all was checked");
   if (c.condition === "damaged elsewhere") return html("span.tag.warn", "damage at another address");
   if (c.condition === "parts") return html("span.tag.warn", "unfinished deposits");
+  if (c.condition === "overdue") return html("span.tag.warn", "not checked for too long");
+  if (c.condition === "partial") return html("span.tag.third", "only a part was checked");
   if (c.condition === "clean") return html("span.tag.good", "none found damaged");
-  return html("span.tag.third", c.condition === "unfinished" ? "no result yet" : "not verified at the cluster's own address");
+  return html("span.tag.third", c.condition !== "unfinished" ? "not verified at the cluster's own address" : c.last ? "a run has not ended" : "no result yet");
 }
 
 function contents(c, isHeard) {
@@ -140,7 +142,7 @@ function contents(c, isHeard) {
   return html("div.card.row", condition(c, isHeard),
     c.failed_at && html("span", `A run failed at ${date(c.failed_at)}.`),
     c.unchecked > 0 && html("span", `${whole(c.unchecked)} unchecked.`),
-    c.last && html("span", `The last finished run ${read(c.last)}.`),
+    c.last && html("span", `${c.whole ? "The last check of the whole archive" : "The last run, of a part only,"} ${read(c.last)}.`),
     c.elsewhere && html("span.quiet", `A run at another address, which may be a copy, ${read(c.elsewhere)}.`),
     c.unfinished && html("span.quiet", "A run is unfinished."),
     c.due && html("span.quiet.push", `next due ${date(c.due)}`));

@@ -1,0 +1,101 @@
+package blob
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/minio/minio-go/v7"
+	"golang.org/x/sys/unix"
+
+	"ledgerline/client"
+)
+
+// AddressVariable gives the address of the store on a machine that reaches it at another than the cluster names.
+const AddressVariable = "LEDGERLINE_STORE"
+
+// ErrTakesNoSaves says that a machine which should be able to save in the store cannot.
+var ErrTakesNoSaves = errors.New("the store takes no saves from this machine")
+
+var errIsCopy = errors.New("is a copy of the folder that was set; if it has taken that one's place, run `ledgerline store set`")
+
+// TrySaving finds out whether the store would take a save now, and leaves nothing there. It fails with ErrTakesNoSaves if it would not.
+// Any other error says why this machine cannot tell, as when it has no keys. A cluster whose store is closed or not set passes.
+func TrySaving(ctx context.Context, c *client.Client) (isBucket bool, err error) {
+	a, err := assignmentOrNone(ctx, c, 0)
+	if err != nil || a.ID == "" || a.checkOpen() != nil {
+		return false, err
+	}
+	given := os.Getenv(AddressVariable)
+	where := given
+	if where == "" {
+		where = a.Where
+	}
+	isBucket = bucketForm.MatchString(where)
+	s, err := a.open(ctx, c, given)
+	switch {
+	case err == nil && s.IsCopy() && given == "":
+		return isBucket, fmt.Errorf("%s %w", s.where, errIsCopy)
+	case err == nil:
+		err = s.trySaving(ctx)
+	case isBucket && !errors.Is(err, ErrWrongStore), errors.Is(err, fs.ErrPermission):
+		return isBucket, err
+	case !isBucket && given == "" && !a.shouldBeHere():
+		return isBucket, fmt.Errorf("this machine has no folder %s", where)
+	}
+	if err != nil {
+		return isBucket, fmt.Errorf("%w: %v", ErrTakesNoSaves, err)
+	}
+	return isBucket, nil
+}
+
+// shouldBeHere tells a folder whose disk is away from one that this machine never had.
+func (a assignment) shouldBeHere() bool {
+	_, err := os.Lstat(a.Where)
+	return !errors.Is(err, fs.ErrNotExist) || a.Home.Folders[localMachine] != "" || a.Place.Host != "" && a.Place.Host == hostName()
+}
+
+func (s *Store) trySaving(ctx context.Context) error {
+	if b, isBucket := s.backend.(*bucket); isBucket {
+		return b.trySaving(ctx, s.cluster)
+	}
+	_, err := onFolder(s.backend, func(f *folder) (struct{}, error) { return struct{}{}, f.trySaving(s.cluster) })
+	return err
+}
+
+// trySaving makes no file, which a copying of the store would see vanish.
+func (f *folder) trySaving(cluster string) error {
+	dir := filepath.Join(f.path, cluster)
+	var system unix.Statfs_t
+	err := unix.Access(dir, unix.W_OK)
+	if err == nil {
+		err = unix.Statfs(dir, &system)
+	}
+	switch {
+	case err != nil:
+		return fmt.Errorf("%s: %w", f.path, err)
+	case system.Flags&unix.ST_RDONLY != 0:
+		return fmt.Errorf("%s: %w", f.path, unix.EROFS)
+	case system.Blocks > 0 && system.Bavail == 0:
+		return fmt.Errorf("%s: %w", f.path, unix.ENOSPC)
+	case system.Files > 0 && system.Ffree == 0:
+		return fmt.Errorf("%s: its disk has no inodes left", f.path)
+	}
+	return nil
+}
+
+// trySaving begins an upload and gives it up, since Object Lock would keep an object.
+func (b *bucket) trySaving(ctx context.Context, cluster string) error {
+	upload, err := b.beginParts(ctx, cluster+"/00/trial-"+rand.Text())
+	if codeOf(err) == minio.NotImplemented {
+		return nil
+	}
+	if err == nil {
+		tidy(ctx, upload.abort)
+	}
+	return err
+}
