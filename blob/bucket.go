@@ -64,7 +64,7 @@ func connect(address *url.URL, region string, keys *credentials.Credentials) (*m
 	}
 	transport.DialContext = pacedDialer.DialContext
 	return minio.NewCore(address.Host, &minio.Options{
-		Transport:  watchedTransport{transport},
+		Transport:  &renewingTransport{RoundTripper: watchedTransport{transport}, keys: keys},
 		Secure:     address.Scheme == "https",
 		Region:     region,
 		Creds:      keys,

@@ -29,45 +29,120 @@ import (
 const helperTime = time.Minute
 
 var (
-	errNoProfile = errors.New("does not exist")
-	errNoKeys    = errors.New("has no keys")
+	errNoProfile  = errors.New("does not exist")
+	errKeysSilent = errors.New("has no keys now: its credential_process or sign-on has not answered")
+	errNoKeys     = errors.New("has no keys")
 )
 
-// profile gives the keys of a section of ~/.aws/config and ~/.aws/credentials.
+// profile gives the keys of a section of ~/.aws/config and ~/.aws/credentials. The library calls it under a lock that every
+// request needs, and with no context. So keys are fetched aside, and all who wait for them share one limit.
 type profile struct {
 	name string
-	// renewAt is when they must be asked for again, unless they last.
+	// keys are the last that were fetched, and renewAt is when they must be asked for again, unless they last.
+	keys    credentials.Value
 	renewAt time.Time
 	lasts   bool
+	// fetching is nil unless a fetch is under way, or its outcome has yet to be taken.
+	fetching *keyFetch
 }
 
-func (p *profile) IsExpired() bool { return !p.lasts && !time.Now().Before(p.renewAt) }
+// keyFetch has its outcome once done is closed.
+type keyFetch struct {
+	began, ended time.Time
+	done         chan struct{}
+	keys         credentials.Value
+	lasts        bool
+	err          error
+}
+
+// IsExpired goes by the wall clock too, since the other stands still while a machine is suspended.
+func (p *profile) IsExpired() bool {
+	now := time.Now()
+	return p.fetching != nil || !p.lasts && !(now.Before(p.renewAt) && now.Round(0).Before(p.renewAt))
+}
 
 func (p *profile) Retrieve() (credentials.Value, error) { return p.RetrieveWithCredContext(nil) }
 
 func (p *profile) RetrieveWithCredContext(asking *credentials.CredContext) (credentials.Value, error) {
-	keys, err := p.retrieve(asking)
-	if err != nil {
-		return credentials.Value{}, fmt.Errorf("the AWS profile %q %w", p.name, err)
+	if !p.IsExpired() {
+		p.keys.Expiration = time.Now() // the bucket has refused them
+	}
+	if p.fetching == nil || p.fetching.isStale() {
+		p.fetching = p.fetch(asking)
+	}
+	areStillGood := time.Now().Before(p.keys.Expiration)
+	patience := stallTime * 5 / 6
+	switch {
+	case p.keys.Expiration.IsZero():
+		patience = 2 * helperTime // these are the first, for which no request waits, or they stand in a file
+	case areStillGood:
+		patience = stallTime / 30
+	}
+	f := p.fetching
+	hasEnded := f.endsWithin(patience)
+	switch {
+	case !hasEnded && areStillGood:
+		return p.keys, nil
+	case !hasEnded:
+		return credentials.Value{}, fmt.Errorf("the AWS profile %q %w", p.name, errKeysSilent)
+	}
+	p.fetching = nil
+	if f.err != nil {
+		return credentials.Value{}, fmt.Errorf("the AWS profile %q %w", p.name, f.err)
 	}
 	// Keys that stand in a file have no expiry, and are read again for each request, so that a mount takes up new ones.
-	p.renewAt = time.Now()
-	if !keys.Expiration.IsZero() {
-		p.renewAt = p.renewAt.Add(time.Until(keys.Expiration) / 5 * 4)
+	p.keys, p.lasts, p.renewAt = f.keys, f.lasts, f.ended
+	if !f.keys.Expiration.IsZero() {
+		p.renewAt = f.ended.Add(f.keys.Expiration.Sub(f.ended) / 5 * 4)
 	}
-	keys.SignerType = credentials.SignatureV4
-	return keys, nil
+	p.keys.SignerType = credentials.SignatureV4
+	return p.keys, nil
+}
+
+func (p *profile) fetch(asking *credentials.CredContext) *keyFetch {
+	f := &keyFetch{began: time.Now(), done: make(chan struct{})}
+	go func() {
+		defer close(f.done)
+		f.keys, f.lasts, f.err = p.retrieve(asking)
+		f.ended = time.Now()
+	}()
+	return f
+}
+
+// endsWithin waits until so long after the fetch began.
+func (f *keyFetch) endsWithin(patience time.Duration) bool {
+	select {
+	case <-f.done:
+	case <-time.After(time.Until(f.began.Add(patience))):
+	}
+	return f.hasEnded()
+}
+
+func (f *keyFetch) hasEnded() bool {
+	select {
+	case <-f.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// isStale reports whether a fetch that nobody waited for has failed, or its keys have expired since.
+func (f *keyFetch) isStale() bool {
+	return f.hasEnded() && (f.err != nil || f.ended.Before(f.keys.Expiration) && time.Now().After(f.keys.Expiration))
 }
 
 // retrieve keeps to the order of Amazon's libraries.
-func (p *profile) retrieve(asking *credentials.CredContext) (credentials.Value, error) {
+func (p *profile) retrieve(asking *credentials.CredContext) (keys credentials.Value, lasts bool, err error) {
 	settings, err := readProfile(p.name)
 	if err != nil {
-		return credentials.Value{}, err
+		return keys, false, err
 	}
 	unquoted := func(name string) string { return strings.Trim(settings[name], `"'`) }
-	keys := credentials.Value{AccessKeyID: unquoted("aws_access_key_id"), SecretAccessKey: unquoted("aws_secret_access_key"), SessionToken: unquoted("aws_session_token")}
+	keys = credentials.Value{AccessKeyID: unquoted("aws_access_key_id"), SecretAccessKey: unquoted("aws_secret_access_key"), SessionToken: unquoted("aws_session_token")}
 	switch {
+	case settings["role_arn"] != "": // whatever else it has is only the way to that role
+		err = errors.New("has a role_arn, which this program cannot assume; use one without it, whose credential_process gives the role's keys")
 	case isWhole(keys):
 	case keys.AccessKeyID+keys.SecretAccessKey != "":
 		err = errors.New("has only one of aws_access_key_id and aws_secret_access_key")
@@ -78,13 +153,11 @@ func (p *profile) retrieve(asking *credentials.CredContext) (credentials.Value, 
 		}
 	case settings["credential_process"] != "":
 		keys, err = runHelper(settings["credential_process"])
-		p.lasts = err == nil && keys.Expiration.IsZero()
-	case settings["role_arn"] != "":
-		err = errors.New("has a role_arn, which this program cannot assume; use one whose credential_process gives the role's keys")
+		lasts = err == nil && keys.Expiration.IsZero()
 	default:
 		err = errNoKeys
 	}
-	return keys, err
+	return keys, lasts, err
 }
 
 // readProfile returns a profile's settings from both files. It fails with errNoProfile only if nothing is wrong with either.

@@ -62,7 +62,8 @@ func isRefusal(err error) bool {
 	case conditionalConflict, "OperationAborted", // a try has met an earlier one
 		"RequestTimeout", "IncompleteBody", "BadDigest", // it was damaged on its way
 		"SlowDown", "Throttling", "ThrottlingException", "RequestLimitExceeded", "RequestThrottled",
-		"ExpiredToken", minio.AuthorizationHeaderMalformed, minio.InvalidRegion: // the library renews keys, and learns the region
+		expiredToken,                                            // renewingTransport has had the keys renewed
+		minio.AuthorizationHeaderMalformed, minio.InvalidRegion: // the library learns the region
 		return false
 	case minio.AccessDenied: // it has no status if it is about one object of several
 		return true
@@ -74,7 +75,7 @@ func isRefusal(err error) bool {
 		return true
 	}
 	isMisaddressed := errors.Is(err, http.ErrSchemeMismatch) || errors.As(err, new(*tls.CertificateVerificationError)) || errors.As(err, new(xml.UnmarshalError))
-	return isMisaddressed || answer.StatusCode >= http.StatusMultipleChoices && answer.StatusCode < http.StatusInternalServerError
+	return isMisaddressed || errors.Is(err, errKeysSilent) || answer.StatusCode >= http.StatusMultipleChoices && answer.StatusCode < http.StatusInternalServerError
 }
 
 const (
