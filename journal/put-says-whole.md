@@ -21,7 +21,7 @@ a vault locked a partial name ([V1b](bugs/V1b-a-vault-locked-a-partial-name.md))
 **Why a replacement is not.** The store must confirm the new contents before the old file loses its name.
 
 **A symlink's partial name** is random, since no guard can name an inode that the same frame makes. A killed run's would then have stayed for ever, as a part that `verify` names. So the first half of it now comes from the real name, and the next run lists that prefix.
-What remains: if the cell refuses a symlink's attributes and takes its rename, and `put` is killed before it has repeated them, the link is locked with the deposit's time and owner.
+The cell may refuse a symlink's attributes and take its rename, so that rename no longer calls it whole: see [KN9](bugs/KN9-a-symlink-was-locked-with-wrong-attributes.md).
 
 **Which rules.** One read with a flag of rules 8 tells. A cell's rules never fall, so a yes is remembered. A no is asked again for each entry, and the writes for rules 7 stay right after a switch.
 Trying `Whole` and falling back on `INVALID` would be too late: the part would have been saved already, and need rules 7's seal.

@@ -133,9 +133,15 @@ func (b *bag) pathOf(name string) string { return strings.TrimRight(b.dir, "/") 
 
 func (b *bag) has(name string) bool { return b.files[name] != nil && !b.files[name].isMissing }
 
-// list leaves out partial files, as the copy does.
+// list leaves out partial files, as the copy does. Like open it goes one name at a time, since a path may be longer than the system takes.
 func (b *bag) list(dir string) error {
-	entries, err := os.ReadDir(b.pathOf(dir))
+	opened, err := os.OpenInRoot(b.realDir, cmp.Or(dir, "."))
+	if err != nil {
+		return err
+	}
+	entries, err := opened.ReadDir(-1)
+	opened.Close()
+	slices.SortFunc(entries, func(a, b os.DirEntry) int { return cmp.Compare(a.Name(), b.Name()) })
 	for _, entry := range entries {
 		name := path.Join(dir, entry.Name())
 		switch {
@@ -213,6 +219,15 @@ func (b *bag) checkFile(ctx context.Context, name string) error {
 
 // open follows a symlink only to a file that the bag's copy will have too.
 func (b *bag) open(name string) (*os.File, error) {
+	root, err := os.OpenRoot(b.realDir)
+	if err != nil {
+		return nil, err
+	}
+	defer root.Close()
+	info, err := root.Lstat(name)
+	if err == nil && info.Mode().IsRegular() {
+		return root.OpenFile(name, os.O_RDONLY|unix.O_NONBLOCK, 0)
+	}
 	target, err := filepath.EvalSymlinks(filepath.Join(b.realDir, name))
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errNoBagFile, err)
@@ -221,21 +236,11 @@ func (b *bag) open(name string) (*os.File, error) {
 	if !b.has(within) || leadsToStream(target) {
 		return nil, errNoBagFile
 	}
-	if within != name && !b.staysWithin(name) {
+	_, err = root.Stat(name)
+	if err != nil { // it reaches its file only while the bag is where it is now
 		return nil, errLeavesBag
 	}
 	return os.OpenFile(target, os.O_RDONLY|unix.O_NONBLOCK, 0)
-}
-
-// staysWithin is false for a symlink that reaches its file only while the bag is where it is now.
-func (b *bag) staysWithin(link string) bool {
-	root, err := os.OpenRoot(b.realDir)
-	if err != nil {
-		return false
-	}
-	defer root.Close()
-	_, err = root.Stat(link)
-	return err == nil
 }
 
 func (f *bagFile) checkSums(ctx context.Context, contents *os.File) error {

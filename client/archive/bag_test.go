@@ -160,3 +160,43 @@ func TestWhatChangesAfterABagsCheckIsNotDeposited(t *testing.T) {
 	must(0, r.putBag("bag", "/bags/1", "bag"))
 	r.failed(map[string]error{"bag/bag-info.txt": ErrMismatch, "bag/manifest-sha1.txt": ErrUnlisted})
 }
+
+func TestABagIsRefusedWhereItsCopyWouldBeInvalid(t *testing.T) {
+	r := newRig(t)
+	for i, c := range []struct {
+		change, name string
+		want         error
+	}{
+		{"mv data/a data/renamed; list md5 sha256", "data/a", errNotInBag},
+		{"rm manifest-md5.txt", "manifest-md5.txt", errNotInBag},
+		{"echo ONE > data/a; list md5 sha256", "data/a", ErrTaken},
+	} {
+		top := fmt.Sprint("/", i)
+		r.shell(bagTools + "sound; echo left > notes.txt")
+		must(0, r.putBag("bag", top, "bag"))
+		r.removeTree(top + "/manifest-sha256.txt")
+		if c.name != "manifest-md5.txt" {
+			r.removeTree(top + "/manifest-md5.txt")
+		}
+		before := r.find(top, Query{})
+		r.shell(bagTools + "sound; " + c.change)
+		r.equal(c.change, r.putBag("bag", top, "bag"), ErrBadBag)
+		r.failed(map[string]error{top + "/" + c.name: c.want})
+		r.equal("the target", r.find(top, Query{}), before)
+
+		r.removeTree(top + "/" + c.name)
+		must(0, r.putBag("bag", top, "bag"))
+		r.failed(nil)
+	}
+}
+
+func TestABagMayHavePathsLongerThanTheSystemTakes(t *testing.T) {
+	r := newRig(t)
+	r.shell(bagTools + `begin 1.0; cd bag; name=$(printf %0200d 0); path=data
+		for _ in {1..25}; do path+=/$name; done
+		echo "$(echo deed | sha256sum | cut -c-64)  $path/f" > manifest-sha256.txt
+		cd data; for _ in {1..25}; do mkdir $name; cd $name; done; echo deed > f`)
+	r.equal("the outcome", r.putBag("bag", "/bag", "bag"), nil)
+	r.failed(nil)
+	r.equal("the payload", len(r.find("/bag/data", Query{}, "name", "f")), 1)
+}

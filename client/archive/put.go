@@ -167,6 +167,12 @@ func Put(ctx context.Context, d *Deposit, local, remote string, o Observer) (Tot
 	}
 	defer top.in.local.Close()
 	p.replacing.learn(local, top.Entry)
+	if d.Manifest != nil && d.Manifest.bag != nil {
+		err = p.checkBagTarget(ctx, remote)
+	}
+	if err != nil {
+		return Totals{}, err
+	}
 	p.displacesWriters = p.replacing.isAsked
 	p.storeFolder = folderAt(d.Store.Address())
 	p.localLinks = sync.OnceValue(func() localLinks {

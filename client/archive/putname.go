@@ -266,7 +266,10 @@ func (p *putter) makeAndName(e *placing, create *meta.Request, xattrs []meta.Xat
 	for _, write := range writes {
 		write.At, write.Path = create.At, e.partial
 	}
-	outcomes := p.bulk.DoTogether(p.ctx, slices.Concat([]*meta.Request{create}, writes, []*meta.Request{renameOf(e, 0)})...)
+	rename := renameOf(e, 0)
+	callsWhole := rename.Flags&meta.Whole != 0
+	rename.Flags &^= meta.Whole // nothing makes it fail with the writes before it
+	outcomes := p.bulk.DoTogether(p.ctx, slices.Concat([]*meta.Request{create}, writes, []*meta.Request{rename})...)
 	made, named := outcomes[0], outcomes[len(outcomes)-1]
 	if made.Err != nil {
 		return nil, made.Err
@@ -275,13 +278,33 @@ func (p *putter) makeAndName(e *placing, create *meta.Request, xattrs []meta.Xat
 	if slices.ContainsFunc(outcomes[:len(outcomes)-1], func(o client.Outcome) bool { return o.Err != nil }) {
 		_, err = p.apply(ctx, entry, p.attributeWrites(e, entry, xattrs))
 	}
-	if err == nil {
-		err = p.finishRename(e, entry.Inode, named)
-	} else if named.Err == nil {
+	switch {
+	case err != nil && named.Err == nil:
 		return nil, cmp.Or(p.unlink(ctx, e, e.name, entry.Inode), err)
+	case err != nil:
+	case named.Err == nil && callsWhole:
+		err = p.callWhole(e, entry.Inode)
+	default:
+		err = p.finishRename(e, entry.Inode, named)
 	}
 	p.tidy(e, made.Reply, err)
 	return entry, err
+}
+
+// callWhole is for a part without contents that has its name and all its attributes. Only a rename can, so it steps aside and back in one frame.
+func (p *putter) callWhole(e *placing, inode uint64) error {
+	aside := e.request(meta.OpRename, e.name)
+	aside.ToAt, aside.ToPath, aside.IfInode = aside.At, e.partial, inode
+	aside.Flags |= meta.NoReplace
+	outcomes := p.bulk.DoPair(p.ctx, aside, renameOf(e, inode))
+	left, back := outcomes[0], outcomes[1]
+	if client.IsOutage(left.Err) && !errors.Is(left.Err, meta.OutcomeUnknown) && back.Err != nil {
+		_, left.Err = p.bulk.Do(p.ctx, aside)
+	}
+	if left.Err != nil && back.Err != nil {
+		return fmt.Errorf("%w: its copy is only a part; run the command again", left.Err)
+	}
+	return p.finishRename(e, inode, back)
 }
 
 // removeLeftovers removes the partial entries of killed runs whose names begin with a stem, unless they have been locked.

@@ -264,3 +264,27 @@ func TestVerifyNamesPartsAndKeepsThoseThatAreOverdue(t *testing.T) {
 	r.expectBadAfter(Verification{}, "/", 0)
 	r.equal("what is kept in the end", kept(), []Finding(nil))
 }
+
+func TestAKillAfterRefusedAttributesLocksNoWrongOnes(t *testing.T) {
+	for _, script := range []string{originals["a symlink"], originals["a FIFO"]} {
+		r := newRig(t)
+		r.shell("mkdir t; cd t; " + script + "; touch -h -d @1000 f")
+		r.makeVault(time.Minute)
+		must(r.session.Mkdir(t.Context(), "/vault/d", 0o755))
+		isDead := false
+		r.atEachWrite(func(_ int, write *meta.Call) {
+			isRename := write.Op == meta.OpRename
+			if isDead || write.Op == meta.OpSetAttr {
+				*write = noWrite
+			}
+			isDead = isDead || isRename
+		})
+		r.put("t/f", "/vault/d/f")
+		r.failed(map[string]error{"t/f": meta.Invalid})
+		r.settle()
+		r.equal("the locked ones", r.locked("/vault/d"), []string(nil))
+		r.put("t/f", "/vault/d/f")
+		r.settle()
+		r.expectWhole("/vault/d")
+	}
+}
