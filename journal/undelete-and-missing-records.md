@@ -33,4 +33,4 @@ All by argument.
 - A quiet upgraded cell names a file whose mtime alone was set, if both that and the given time were before the switch. Under rules 7, 0.6.0 did not. Nothing tells it from Y18a.
 - Under rules 7 a live file shows no deadline, so the other silences above end only with the switch.
 - An overwrite of rules 6 whose writer also set an old mtime left no trace at all.
-- All the overwrites of one span have one deadline. So a visible record from just before the time can stand for a hidden one just after it, if that also set an old mtime, or was dropped by itself.
+- All the overwrites of one span have one deadline. So a visible record from just before the time can stand for a hidden one just after it, if that also set an old mtime, or was dropped by itself. [The blob's name now tells](bugs/OPS13-undelete-missed-overwrites-in-silence.md), where the file has one.

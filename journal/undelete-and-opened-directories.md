@@ -37,7 +37,7 @@ The seeded test used to stop checking privacy once a directory's mode had change
 
 ## What is left
 
-- Names and symlinks' targets show in the opened directory. So do the names of removed directories, in a user's `trash`: she needs them to reach her own files.
+- Names and symlinks' targets showed in the opened directory, [until they were refused](bugs/OPS14-undelete-showed-private-names.md). The names of removed directories show in a user's `trash`: she needs them to reach her own files.
 - An opening in the same round as a removal counts as later.
 - A file that is removed from a directory which `undelete`, `put` or `cp -a` is still filling counts as private, since it was.
 - The warning follows the write, so a run that is killed between them narrows those files in silence.

@@ -18,6 +18,8 @@ type dropper struct {
 	directories map[uint64]meta.TrashKey
 	// needed has the directories in which an unexpired record stays, or may.
 	needed map[uint64]bool
+	// note has the removals that have been chosen.
+	note droppedNote
 }
 
 // DropTrash drops for good the records at or beneath a path that choose accepts, and tells dropped of each. It is for operators.
@@ -27,7 +29,8 @@ func DropTrash(ctx context.Context, c *client.Client, path string, o Observer, c
 	if !c.IsOperator() {
 		return meta.NotPermitted
 	}
-	d := &dropper{newPastReader(ctx, c.Bulk()), choose, map[uint64]meta.TrashKey{}, map[uint64]bool{}}
+	d := &dropper{newPastReader(ctx, c.Bulk()), choose, map[uint64]meta.TrashKey{}, map[uint64]bool{}, droppedNote{Latest: map[uint64]int64{}}}
+	defer d.note.keep(ctx, c, o)
 	d.withExpired, d.keepsToListings = true, true
 	count := func(t *meta.Trashed) {
 		o.Add(0)
@@ -92,6 +95,9 @@ func (d *dropper) consider(t *meta.Trashed, drop func(*meta.Trashed) error) erro
 		key.Name = strings.Clone(key.Name) // or it would keep its whole page
 		d.directories[t.Attr.Inode] = key
 		return nil
+	}
+	if (trashed{Trashed: t}).isRemoval() {
+		d.note.add(t.Directory, t.Time)
 	}
 	return drop(t)
 }

@@ -1,7 +1,7 @@
 package archive
 
 import (
-	"crypto/sha256"
+	"context"
 	"encoding/csv"
 	"encoding/hex"
 	"fmt"
@@ -27,11 +27,14 @@ var (
 )
 
 // Inventory writes entries as CSV, in UTF-8.
-type Inventory struct{ csv *csv.Writer }
+type Inventory struct {
+	csv   *csv.Writer
+	zeros zeroSums
+}
 
 // NewInventory writes the heading. Flush reports any error in that.
 func NewInventory(w io.Writer) *Inventory {
-	v := &Inventory{csv.NewWriter(w)}
+	v := &Inventory{csv: csv.NewWriter(w)}
 	_ = v.csv.Write([]string{"path", "type", "size", "mode", "uid", "gid", "links", "modified", "changed", "sha256", "retain_mode", "retain_until", "holds", "target"})
 	return v
 }
@@ -45,8 +48,12 @@ func (v *Inventory) Write(m Match) error {
 	}
 	if a.Digest != (meta.Digest{}) && a.Digest != meta.HiddenDigest {
 		digest = hex.EncodeToString(a.Digest[:])
-	} else if a.Type == meta.TypeFile && a.Size == 0 {
-		digest = fmt.Sprintf("%x", sha256.Sum256(nil)) // as a manifest has it
+	} else if a.Type == meta.TypeFile && (a.Size == 0 || isBlankFile(a) && a.Size <= maxSummedZeros) {
+		sum, err := v.zeros.of(context.Background(), a.Size) // as a manifest has it
+		if err != nil {
+			return err
+		}
+		digest = hex.EncodeToString(sum)
 	}
 	if a.RetainMode != 0 {
 		until = timeCell(a.RetainUntil)

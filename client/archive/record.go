@@ -226,11 +226,24 @@ func readRecords(ctx context.Context, bulk *client.Bulk) ([]*record, error) {
 	return slices.DeleteFunc(records, func(r *record) bool { return r == nil }), err
 }
 
-// changeRecord returns the root as it leaves it. Its last try has no guard, since a busy root would refuse every one.
-// That risks only the dated result of a run of the same path that ends in that very moment, and no finding.
+// changeRecord returns the root as it leaves it.
+// It risks only the dated result of a run of the same path that ends in that very moment, and no finding.
 func changeRecord(ctx context.Context, bulk *client.Bulk, s subject, change func(*record)) (*meta.Attr, error) {
+	return changeRootXattr(ctx, bulk, s.recordName(), func() (any, error) {
+		r, err := readRecord(ctx, bulk, s.recordName())
+		if err != nil {
+			return nil, err
+		}
+		r = cmp.Or(r, &record{Path: []byte(s.path), Store: []byte(s.store)})
+		change(r)
+		return r, nil
+	})
+}
+
+// changeRootXattr writes as JSON what next has read and changed. Its last try has no guard, since a busy root would refuse every one.
+func changeRootXattr(ctx context.Context, bulk *client.Bulk, name string, next func() (any, error)) (*meta.Attr, error) {
 	for tries := 0; ; tries++ {
-		write := onRoot(meta.OpSetXattr, s.recordName())
+		write := onRoot(meta.OpSetXattr, name)
 		if tries < guardedTries {
 			root, err := bulk.Do(ctx, onRoot(meta.OpStat, ""))
 			if err != nil {
@@ -238,13 +251,11 @@ func changeRecord(ctx context.Context, bulk *client.Bulk, s subject, change func
 			}
 			write.IfVersion = root.Attr.Version
 		}
-		r, err := readRecord(ctx, bulk, write.Name)
+		changed, err := next()
 		if err != nil {
 			return nil, err
 		}
-		r = cmp.Or(r, &record{Path: []byte(s.path), Store: []byte(s.store)})
-		change(r)
-		value, _ := json.Marshal(r) // it holds nothing that could fail
+		value, _ := json.Marshal(changed) // it holds nothing that could fail
 		write.Value = string(value)
 		reply, err := bulk.Do(ctx, write)
 		if err == nil {

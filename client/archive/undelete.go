@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ledgerline/blob"
@@ -49,12 +50,16 @@ type undeleter struct {
 	wantsDirectory bool
 	// closedTop is the top, if its copy lies outside some directory that kept it private.
 	closedTop *past
-	inodes    inodes
+	// copiesHiddenNames says that the survey has met a name which the top's own mode would show to somebody new.
+	copiesHiddenNames atomic.Bool
+	inodes            inodes
 	// copyIn is the directory that holds the top's copy. It is nil in place.
 	copyIn *generation
 	// facts are by cell, and passages by the inode of a live directory.
 	facts    memo[int, *cellFacts]
 	passages memo[uint64, passage]
+	// dropped reads what has been dropped from the trash, once.
+	dropped func() *droppedNote
 	// isSurveyed says that the first walk has ended.
 	isSurveyed bool
 	// warn tells of what fails no run. warnOfUnknownOpenings does so once.
@@ -74,6 +79,7 @@ func Undelete(ctx context.Context, how *Restoration, path, to string, o Observer
 	u.past, u.user, u.isMeant = newPastReader(ctx, u.bulk), u.bulk.Client().User(), u.wasListed
 	u.inodes, u.linksBehind = newInodes(u.bulk.Client(), how.Since), map[uint64]map[uint64][]*generation{}
 	u.past.traitsOf = u.traitsOf
+	u.dropped = sync.OnceValue(func() *droppedNote { return droppedIfKnown(ctx, u.bulk.Client()) })
 	u.warn = func(doubt error) { warn(o, doubt) }
 	u.warnOfUnknownOpenings = sync.OnceFunc(func() { warn(o, walk.About(path, errOpeningUnknown)) })
 	top, err := u.past.top(ctx, path, o)
@@ -174,6 +180,11 @@ func (u *undeleter) locate(above []*walk.Entry, top *walk.Entry, to string) (*re
 	}
 	u.copyIn = liveDirectory(e.in.attr.Inode)
 	isExposed, err := u.leavesAGate(top, e.in.attr)
+	if err == nil && !isExposed && u.copiesHiddenNames.Load() {
+		var isShut bool
+		isShut, err = u.shutsIn(u.copyIn, u.user.UID)
+		isExposed = !isShut
+	}
 	if isExposed {
 		u.closedTop = pastOf(top)
 	}

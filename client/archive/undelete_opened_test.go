@@ -67,6 +67,9 @@ func TestAFileStaysPrivateIfItsDirectoryWasOpenedAfterItsRemoval(t *testing.T) {
 			r.hasMode("/copy of "+top[1:], 0o600)
 			r.warned(map[string]error{dir + "/secret": errNarrowed})
 			must(r.undelete(Restoration{}, dir, ""))
+			r.failed(map[string]error{dir + "/secret": errNameShows, dir + "/sub": errNameShows, dir + "/own": errNameShows})
+			must(r.undelete(Restoration{}, dir+"/secret", ""))
+			must(r.undelete(Restoration{}, dir+"/sub", ""))
 			r.warned(map[string]error{dir + "/secret": errNarrowed, dir + "/sub": errNarrowed})
 			r.equal("a second run's copies", must(r.undelete(Restoration{}, dir+"/secret", "")).Copied, uint64(0))
 			for name, mode := range map[string]uint32{"": 0o755, "/secret": 0o600, "/sub": 0o700, "/stayed": 0o644} {
@@ -93,6 +96,8 @@ func TestANewOwnerOrGroupOrAnOpenedRootGetsNoOldFile(t *testing.T) {
 		r.removeTree(top + "/f")
 		open(top)
 		must(r.undelete(Restoration{}, top, ""))
+		r.failed(map[string]error{top + "/f": errNameShows})
+		must(r.undelete(Restoration{}, top+"/f", ""))
 		r.hasMode(top+"/f", 0o600)
 		r.warned(map[string]error{top + "/f": errNarrowed})
 	}
@@ -172,6 +177,8 @@ func TestFormerContentsStayPrivateIfTheirDirectoryWasOpenedSince(t *testing.T) {
 		r.chmod("/t/d", 0o755)
 		held := r.send(meta.Request{Op: meta.OpOpen, Path: "/t/d/f", Access: meta.Read}).Handle
 		must(r.undelete(how, "/t", ""))
+		r.failed(map[string]error{"/t/d/moved": errNameShows})
+		must(r.undelete(how, "/t/d/moved", ""))
 		r.warned(map[string]error{"/t/d/f": errNarrowed, "/t/d/moved": errNarrowed, "/t/moved": errNarrowed})
 		for _, name := range []string{"/t/d/f", "/t/d/moved", "/t/moved"} {
 			r.hasMode(name, 0o600)
@@ -195,7 +202,7 @@ func TestOneLinkInAnOpenedDirectoryIsEnough(t *testing.T) {
 		r.removeTree("/t/a/removed")
 		r.removeTree("/t/b/removed")
 		r.send(saving("/t/a/saved", "public"))
-		r.chmod("/t/b", 0o755)
+		r.chmod("/t/b", 0o711) // which shows no name
 		must(r.undelete(Restoration{}, "/t", ""))
 		r.hasMode("/t/b/removed", 0o600)
 		r.equal("its links", r.lstat("/t/a/removed").Nlink, uint64(2))
@@ -213,7 +220,7 @@ func TestNoLinkInAnOpenedDirectoryLeadsToAnEarlierRunsCopy(t *testing.T) {
 	r.ln("/a/f", "/b/f")
 	r.removeTree("/a/f")
 	r.removeTree("/b/f")
-	r.chmod("/b", 0o755)
+	r.chmod("/b", 0o711)
 	must(r.undelete(Restoration{}, "/a", ""))
 	must(r.undelete(Restoration{}, "/", ""))
 	r.has("/a/f", "/a/f 0 644 1 secret")
@@ -230,7 +237,7 @@ func TestRecordsFromBeforeTheSwitchGetAWarningWhereNothingIsKnown(t *testing.T) 
 		}
 		r.chmod("/before", 0o755)
 		r.cell.Follow(rules)
-		r.chmod("/after", 0o755)
+		r.chmod("/after", 0o711)
 		must(r.undelete(Restoration{}, "/never", ""))
 		r.warned(nil)
 		must(r.undelete(Restoration{}, "/before", ""))
@@ -240,4 +247,32 @@ func TestRecordsFromBeforeTheSwitchGetAWarningWhereNothingIsKnown(t *testing.T) 
 		r.warned(map[meta.Rules]map[string]error{meta.Rules7: {"/after": errOpeningUnknown}, meta.Rules8: {"/after/f": errNarrowed}}[rules])
 		r.failed(nil)
 	}
+}
+
+func TestAnOpenedDirectoryGetsNoNameOrTargetThatItHid(t *testing.T) {
+	asEither(t, func(r *rig, _ meta.Caller) {
+		r.mkdir("/staff", 0o700)
+		r.mkdir("/staff/d", 0o755)
+		r.create("/staff/d/f", "text", 0o644)
+		r.create("/staff/dismissal", "text", 0o644)
+		r.send(meta.Request{Op: meta.OpSymlink, Path: "/staff/link", Value: "secret"})
+		for _, name := range []string{"d", "dismissal", "link"} {
+			r.removeTree("/staff/" + name)
+		}
+		r.chmod("/staff", 0o755)
+		must(r.undelete(Restoration{}, "/staff", ""))
+		r.failed(map[string]error{"/staff/d/f": errNameShows, "/staff/dismissal": errNameShows, "/staff/link": errNameShows})
+		must(r.undelete(Restoration{}, "/staff/link", ""))
+		r.failed(map[string]error{"/staff/link": errNameShows})
+		r.equal("what shows", r.find("/staff", Query{}), []string{"/staff"})
+
+		must(r.undelete(Restoration{}, "/staff", "/copy"))
+		r.hasMode("/copy", 0o700)
+		r.equal("the copy", len(r.find("/copy", Query{})), 5)
+		r.chmod("/staff", 0o700)
+		must(r.undelete(Restoration{}, "/staff", ""))
+		r.hasMode("/staff/dismissal", 0o644)
+		r.equal("what is back behind the gate", len(r.find("/staff", Query{})), 5)
+		r.failed(nil)
+	})
 }

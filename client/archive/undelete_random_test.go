@@ -318,7 +318,7 @@ func undoHistory(t *testing.T, seed uint64, movesDirectories bool) {
 		}
 		maps.DeleteFunc(s.failures, func(name string, err error) bool {
 			isInDoubt := s.linked[s.former[name].Inode] || s.former[name].Inode == 0
-			return err == errWasPrivate && isInDoubt ||
+			return err == errWasPrivate && isInDoubt || err == errNameShows && (s.hasOpened || s.hasMovedDirectory) ||
 				s.isWild && slices.Contains([]error{errNoDirectory, errOtherDirectory, errNowADirectory, errWasPrivate}, err)
 		})
 		s.failed(nil)

@@ -179,3 +179,27 @@ func TestUnderRules7AnEmptyFileThatAShellOverwroteComesBack(t *testing.T) {
 	r.failed(nil)
 	r.equal("its size", r.lstat("/t/f").Size, uint64(0))
 }
+
+func TestADroppedRecordHidesNoOverwrite(t *testing.T) {
+	r := newRig(t)
+	r.mkdir("/t", 0o777)
+	r.mkdir("/t/other", 0o777)
+	for _, name := range []string{"/t/in place", "/t/touched", "/t/renamed"} {
+		r.create(name, "draft", 0o666)
+		r.overwrite(name, "good")
+	}
+	r.create("/t/later", "later", 0o644)
+	how := Restoration{Since: time.Now(), Replace: true}
+	r.removeOne()
+	r.setMtime("/t/touched", time.Now())
+	r.become(gatewaytest.User)
+	r.overwrite("/t/in place", "bad")
+	r.create("/t/other/new", "new", 0o644)
+	r.create("/t/temporary", "bad", 0o644)
+	r.mv("/t/temporary", "/t/renamed")
+	r.become(gatewaytest.Admin)
+	must(r.drop("/t", func(t *meta.Trashed) bool { return t.UID == gatewaytest.User.UID }))
+	must(r.undelete(how, "/t", ""))
+	r.failed(map[string]error{"/t/in place": errUnrecorded})
+	r.warned(map[string]error{"/t/renamed": errMayHaveReplaced})
+}

@@ -36,8 +36,8 @@ type inodes struct {
 	// files has those that had several names, or have changed since that time.
 	files map[uint64]*biography
 	cells map[int]*cellHistory
-	// lastDeadlines has the highest among the records of each file's overwrites before that time.
-	lastDeadlines map[uint64]uint64
+	// lastOverwrites has the latest among the records of each file's overwrites before that time.
+	lastOverwrites map[uint64]overwrite
 }
 
 // cellHistory places the given time among a cell's numbers, which rise. So it tells whether an inode is older.
@@ -59,6 +59,9 @@ type biography struct {
 	isShared bool
 	// steps has all its records, by the version that each one's write found.
 	steps map[uint64]*trashed
+	// links are the steps in order.
+	links    []chainLink
+	chaining sync.Once
 	// liveIn has the directory of each name that it has in the tree.
 	liveIn []*generation
 	// names has the record of each name that is to come back, if it has had several.
@@ -78,17 +81,32 @@ type biography struct {
 
 // isRecordedUpTo reports whether every change between a record and a later state has left a record too. It then gained no name meanwhile.
 func (b *biography) isRecordedUpTo(from *trashed, to *meta.Attr) bool {
-	ended := from.Time
-	for _, version := range slices.Sorted(maps.Keys(b.steps)) {
-		if version <= from.Attr.Version || version >= to.Version {
-			continue
-		}
-		if b.steps[version].Attr.Ctime != ended {
-			return false
-		}
-		ended = b.steps[version].Time
+	b.chaining.Do(b.chain)
+	byVersion := func(l chainLink, version uint64) int { return cmp.Compare(l.Attr.Version, version) }
+	first, _ := slices.BinarySearchFunc(b.links, from.Attr.Version+1, byVersion)
+	end, _ := slices.BinarySearchFunc(b.links, to.Version, byVersion)
+	if first >= end {
+		return to.Ctime == from.Time
 	}
-	return to.Ctime == ended
+	last := b.links[end-1]
+	return b.links[first].Attr.Ctime == from.Time && last.unbrokenFrom <= first && to.Ctime == last.Time
+}
+
+// chainLink is a step. Each step since the one at unbrokenFrom, up to this one, found the inode as the step before had left it.
+type chainLink struct {
+	*trashed
+	unbrokenFrom int
+}
+
+// chain is done once, after the survey, since each of many thousands of names asks about the same steps.
+func (b *biography) chain() {
+	for i, version := range slices.Sorted(maps.Keys(b.steps)) {
+		link := chainLink{b.steps[version], i}
+		if i > 0 && link.Attr.Ctime == b.links[i-1].Time {
+			link.unbrokenFrom = b.links[i-1].unbrokenFrom
+		}
+		b.links = append(b.links, link)
+	}
 }
 
 // hasAllNamesInTree takes the earliest state that is known of the inode. A record does not say where its other names were.
@@ -113,7 +131,7 @@ func contentsOf(a *meta.Attr) contents {
 func hasSameContents(a, b *meta.Attr) bool { return isAlike(a, b) && contentsOf(a) == contentsOf(b) }
 
 func newInodes(c *client.Client, since time.Time) inodes {
-	n := inodes{since: since, files: map[uint64]*biography{}, cells: map[int]*cellHistory{}, lastDeadlines: map[uint64]uint64{}}
+	n := inodes{since: since, files: map[uint64]*biography{}, cells: map[int]*cellHistory{}, lastOverwrites: map[uint64]overwrite{}}
 	for cell := range c.Cells() {
 		n.cells[cell] = &cellHistory{firstSince: math.MaxUint64}
 	}

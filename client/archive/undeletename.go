@@ -123,7 +123,10 @@ func (u *undeleter) decide(ctx context.Context, e *walk.Entry) error {
 	default:
 		p.file = t
 	}
-	err = u.nameEarlierPart(ctx, e)
+	err = u.hideName(e)
+	if err == nil {
+		err = u.nameEarlierPart(ctx, e)
+	}
 	if err != nil {
 		return err
 	}
@@ -174,7 +177,11 @@ func (u *undeleter) candidates(ctx context.Context, e *walk.Entry) (fitting []*t
 	// A directory that was only made and removed must not keep out the entries of an earlier one.
 	for len(fitting) > 1 && isDirectory(&fitting[0].Attr) && isDirectory(&fitting[1].Attr) && u.takesName(e, fitting[0]) {
 		isUnused, err := u.past.isUnused(ctx, p.generationOf(fitting[0]))
-		if err != nil || !isUnused || !slices.ContainsFunc(fitting, func(t *trashed) bool { return keepsOut(fitting[0], t) }) {
+		isInTheWay := false
+		if err == nil && isUnused {
+			isInTheWay, err = u.keepsOutEntries(ctx, p, fitting[0], fitting[1:])
+		}
+		if !isInTheWay {
 			return fitting, err
 		}
 		fitting = fitting[1:]
@@ -182,8 +189,18 @@ func (u *undeleter) candidates(ctx context.Context, e *walk.Entry) (fitting []*t
 	return fitting, nil
 }
 
-func keepsOut(heir, former *trashed) bool {
-	return isDirectory(&former.Attr) && !mayInherit(&heir.Attr, &former.Attr)
+// keepsOutEntries reports whether a directory may not inherit from an earlier one of which the trash has something.
+func (u *undeleter) keepsOutEntries(ctx context.Context, p *past, heir *trashed, earlier []*trashed) (bool, error) {
+	for _, former := range earlier {
+		if !isDirectory(&former.Attr) || mayInherit(&heir.Attr, &former.Attr) {
+			continue
+		}
+		isUnused, err := u.past.isUnused(ctx, p.generationOf(former))
+		if err != nil || !isUnused {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // isUnused reports whether the trash is known to have nothing that was in a directory.
@@ -236,6 +253,8 @@ func (u *undeleter) judge(ctx context.Context, p *past, inPlace bool) (err error
 		case g.in != nil && g.in.bar != nil:
 			g.bar = g.in.bar
 		case g == p.model:
+		case p.passedOver == errNameShows:
+			g.bar = errNameShows
 		case p.model == nil || inPlace && p.isLink:
 			g.bar = errNoDirectory
 		case isVault:

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,8 +17,10 @@ import (
 // See journal/undelete-and-opened-directories.md.
 
 var (
-	errNarrowed       = errors.New("it is back for its owner alone, since a directory above it has been opened, given away or moved meanwhile")
-	errTargetShows    = errors.New("a directory above it has been opened, given away or moved meanwhile, and no mode can hide a symlink's target")
+	errNarrowed    = errors.New("it is back for its owner alone, since a directory above it has been opened, given away or moved meanwhile")
+	errTargetShows = errors.New("a directory above it has been opened, given away or moved meanwhile, and no mode can hide a symlink's target")
+	errNameShows   = fmt.Errorf("%w: a directory above it has been opened, given away or moved meanwhile, and would show its name or target to more users; "+
+		"bring it back with --to, or close the directory for the run", meta.AccessDenied)
 	errOpeningUnknown = errors.New("some of this went to the trash before the cell followed rules 8, and is back with its modes; " +
 		"if a directory above it has been opened or moved since, check who can read it now")
 )
@@ -67,10 +70,7 @@ func (u *undeleter) shutsIn(g *generation, uid uint32) (bool, error) {
 
 // isKeptPrivate reports whether what comes back from a record, in a directory or in its copy, is for its owner alone anyway.
 func (u *undeleter) isKeptPrivate(t *trashed, in *generation) (bool, error) {
-	owner := u.user.UID
-	if u.isRoot {
-		owner = t.Attr.UID
-	}
+	owner := u.ownerFor(t)
 	if t.Attr.Mode&anyRight == 0 {
 		return true, nil
 	}
@@ -79,6 +79,64 @@ func (u *undeleter) isKeptPrivate(t *trashed, in *generation) (bool, error) {
 		return isShut, err
 	}
 	return u.shutsIn(u.copyIn, owner)
+}
+
+// ownerFor returns who owns what comes back from a record.
+func (u *undeleter) ownerFor(t *trashed) uint32 {
+	if u.isRoot {
+		return t.Attr.UID
+	}
+	return u.user.UID
+}
+
+// showsName reports whether a record's name, or a symlink's target, may be shown to somebody new if it came back in place.
+// No mode of its own hides those. The name of the top is the caller's own choice.
+func (u *undeleter) showsName(e *walk.Entry, t *trashed) (bool, error) {
+	p, rights := pastOf(e), uint32(seeing&^passing)
+	switch isLink := t.Attr.Type == meta.TypeSymlink; {
+	case isLink && (p.live == nil || !hasSameContents(p.live, &t.Attr)):
+		rights = seeing
+	case p.live != nil || e.Parent == nil:
+		return false, nil
+	}
+	x, err := u.openedSince(t.in, t)
+	dir := cmp.Or(e.Parent, p.above)
+	if err != nil || x != exposed || pastOf(dir).model == nil {
+		return false, err
+	}
+	into, owner := pastOf(dir).model.finished(), u.ownerFor(t)
+	isShut, err := u.shutsIn(into, owner)
+	if err != nil || isShut || into.attr.Mode&rights == 0 && (into.attr.UID == 0 || into.attr.UID == owner) {
+		return false, err
+	}
+	for ; dir != nil && pastOf(dir).model != nil; dir = cmp.Or(dir.Parent, pastOf(dir).above) {
+		x, err = u.exposureOfDirectory(pastOf(dir).model.finished())
+		if err != nil || x == exposed {
+			return false, err // that one comes back for its owner alone
+		}
+	}
+	return true, nil
+}
+
+// hideName keeps a name that would show from coming back in place. A copy elsewhere gets it, and has its top closed instead.
+func (u *undeleter) hideName(e *walk.Entry) error {
+	p := pastOf(e)
+	t := p.file
+	if p.model != nil {
+		t = p.model.record
+	}
+	if t == nil {
+		return nil
+	}
+	shows, err := u.showsName(e, t)
+	switch {
+	case !shows:
+	case u.inPlace:
+		p.file, p.model, p.passedOver = nil, p.liveGeneration(), errNameShows
+	case e.Parent != nil:
+		u.copiesHiddenNames.Store(true)
+	}
+	return err
 }
 
 // exposureIn judges putting a record's file into a directory. HadName says that it was there too at the record's time.

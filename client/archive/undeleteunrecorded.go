@@ -6,6 +6,7 @@ import (
 
 	"ledgerline/client"
 	"ledgerline/client/walk"
+	"ledgerline/internal/core/locator"
 	"ledgerline/meta"
 )
 
@@ -17,6 +18,7 @@ const writersLead = time.Hour
 
 var (
 	errUnrecorded      = errors.New("it seems to have been written since that time, and the trash does not show what it held then; it may have been empty, or the record may be gone or another user's")
+	errMayHaveReplaced = errors.New("it is new since that time, and may have replaced a file whose record was dropped from the trash")
 	errMayBeUnrecorded = errors.New("it has changed since that time, and the trash cannot show whether its contents have")
 )
 
@@ -30,13 +32,23 @@ const (
 	seemsToLack
 )
 
+// overwrite is the deadline of a record, and the version that its write found.
+type overwrite struct{ deadline, version uint64 }
+
+// isOutdatedBy reports whether a file's blob was stored for a later write. Its name has the version that it replaced.
+func (o overwrite) isOutdatedBy(a *meta.Attr) bool {
+	stored, isBlob := locator.Parse(a.Locator)
+	return isBlob && stored.Inode == a.Inode && stored.Version > o.version
+}
+
 // noteOverwrite learns from a record that was put before the given time.
 func (n *inodes) noteOverwrite(t *meta.Trashed) {
 	c := n.cells[meta.CellOf(t.Attr.Inode)]
 	if c == nil || t.Kind < meta.Overwritten || n.since.IsZero() || n.isRecent(t.Time) {
 		return
 	}
-	n.lastDeadlines[t.Attr.Inode] = max(n.lastDeadlines[t.Attr.Inode], t.Deadline)
+	last := n.lastOverwrites[t.Attr.Inode]
+	n.lastOverwrites[t.Attr.Inode] = overwrite{max(last.deadline, t.Deadline), max(last.version, t.Attr.Version)}
 	// Rules 6 kept nothing of a blank file, and gave another kind to a second overwrite within one span.
 	if t.Kind == meta.Overwritten && (isBlankFile(&t.Attr) || t.Overwritten == t.Deadline) {
 		c.hadRules7 = true
@@ -48,6 +60,9 @@ func isBlankFile(a *meta.Attr) bool { return a.Digest == meta.Digest{} && a.Loca
 // examineUnrecorded is for the second walk. It decides whether a live file without any record should have had one.
 func (u *undeleter) examineUnrecorded(e *walk.Entry) error {
 	p := pastOf(e)
+	if u.mayHaveChanged(e) && !u.inodes.existed(p.live) && u.inodes.isRecent(u.dropped().latestIn(p.liveIn.query.Directory)) {
+		u.warn(e.About(errMayHaveReplaced))
+	}
 	if !u.mayHaveChanged(e) || !u.inodes.existed(p.live) || u.inodes.earliestOf(p.live.Inode) != nil {
 		return nil
 	}
@@ -99,12 +114,16 @@ func (u *undeleter) isShownEachOverwrite(a *meta.Attr) bool {
 func (u *undeleter) lackOfAPutRecord(t *meta.Trashed, facts *cellFacts) lack {
 	n, a, deadline := &u.inodes, &t.Attr, t.Overwritten
 	looksWritten, isShown, period := n.looksWritten(a), u.isShownEachOverwrite(a), facts.gauges.Period()
+	last := n.lastOverwrites[a.Inode]
+	mayBeLast := last.deadline == deadline && !last.isOutdatedBy(a) // all the overwrites of one span have one deadline
 	switch {
 	case facts.history == nil && looksWritten && (!isShown || time.Since(n.since) > period):
 		return seemsToLack
 	case facts.history == nil, deadline == 0, facts.wallTime(deadline).Before(n.since):
 		return lacksNothing
-	case n.lastDeadlines[a.Inode] == deadline && (isShown || !looksWritten): // all the overwrites of one span have one deadline
+	case mayBeLast && isShown && looksWritten && isEmptyFile(a):
+		return mayLack // no blob tells a later truncation from a touch
+	case mayBeLast && (isShown || !looksWritten):
 		return lacksNothing
 	case looksWritten:
 		return seemsToLack

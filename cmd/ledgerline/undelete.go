@@ -21,7 +21,8 @@ What is there already is left alone, so running the command again resumes it.
 Whatever cannot come back is named, as when a more open directory has taken the name of its own.
 
 If a directory above a file has been opened, given away or moved since, the file comes back for
-its owner alone, with a warning. A part of a deposit comes back as a part, and fails the run.`,
+its owner alone, with a warning, and only by its own path or with --to if more users could read
+its name. A part of a deposit comes back as a part, and fails the run.`,
 		SuggestFor: []string{"restore"},
 		Example:    "  ledgerline undelete /deeds/1871\n  ledgerline undelete /deeds/index.csv --to /deeds/index.old.csv\n  ledgerline undelete /deeds --since 2h --replace",
 		GroupID:    namespaceGroup,
