@@ -30,7 +30,7 @@ type Entry struct {
 	// Prepare sets Skip to keep the walk from going into a directory, and Note to whatever later steps need.
 	Note any
 	Skip bool
-	// Prepare sets LeavesPathFree for a file that is of no interest, so that one which takes its path counts as Arrived.
+	// Prepare sets LeavesPathFree for an entry that is of no interest, so that IsPathKnown is false for one which takes its path.
 	LeavesPathFree bool
 	// Return is zero unless a Whole has gone back for the entry.
 	Return Return
@@ -42,6 +42,8 @@ type Entry struct {
 	gathered *gathered
 	// former is the inode that was last met at the path of an entry that is Replaced.
 	former uint64
+	// isPathTaken says that one of those which were met there did not leave it free.
+	isPathTaken bool
 }
 
 // Top looks up the top of a tree. As in a shell, it follows a final symlink only if the path ends with a slash.

@@ -166,6 +166,7 @@ func (r *wholeRun) withoutMet(entries []*Entry) ([]*Entry, error) {
 		return nil, nil
 	}
 	meetings, metAt := map[uint64]uint64{}, map[uint64]uint64{}
+	isTaken := map[uint64]bool{}
 	for _, e := range entries {
 		e.pathHash = r.trail.hashOf(e.Parent, e.Name)
 		meetings[e.Attr.Inode], metAt[e.pathHash] = 0, 0
@@ -176,6 +177,7 @@ func (r *wholeRun) withoutMet(entries []*Entry) ([]*Entry, error) {
 		}
 		if _, isWanted := metAt[m.path]; isWanted {
 			metAt[m.path] = m.inode
+			isTaken[m.path] = isTaken[m.path] || m.takesPath
 		}
 	})
 	for _, e := range entries {
@@ -188,6 +190,7 @@ func (r *wholeRun) withoutMet(entries []*Entry) ([]*Entry, error) {
 			continue
 		case metAt[e.pathHash] != 0:
 			e.Return, e.former = Replaced, metAt[e.pathHash]
+			e.isPathTaken = isTaken[e.pathHash]
 		case meetings[inode] > 0:
 			e.Return = Linked
 		default:

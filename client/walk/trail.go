@@ -11,7 +11,7 @@ import (
 
 const (
 	// markBytes is the length of a mark, and listedBytes what that of a listed directory adds before its name.
-	markBytes   = 1 + 2 + 8 + 8
+	markBytes   = 1 + 2 + 8 + 8 + 1
 	listedBytes = 8 + 2
 )
 
@@ -36,6 +36,8 @@ type trail struct {
 type mark struct {
 	kind        byte
 	inode, path uint64
+	// takesPath is false if the entry left its path free, or was only passed.
+	takesPath bool
 	// in is nil for the top. dir is nil unless the entry is a directory that was listed, and has only its name, number and version.
 	in, dir *Entry
 }
@@ -62,13 +64,14 @@ func (t *trail) add(e *Entry, level int, isDraft bool) {
 	case isDraft:
 		kind = draft
 	}
-	path := e.pathHash
-	if e.LeavesPathFree && !e.IsDir() {
-		path = 0
+	var taken byte
+	if !e.LeavesPathFree && kind != passedDirectory {
+		taken = 1
 	}
 	b := binary.LittleEndian.AppendUint16(append(t.recent, kind), uint16(level))
 	b = binary.LittleEndian.AppendUint64(b, e.Attr.Inode)
-	b = binary.LittleEndian.AppendUint64(b, path)
+	b = binary.LittleEndian.AppendUint64(b, e.pathHash)
+	b = append(b, taken)
 	if kind >= listedDirectory {
 		b = binary.LittleEndian.AppendUint64(b, e.Attr.Version)
 		b = binary.LittleEndian.AppendUint16(b, uint16(len(e.Name)))
@@ -98,6 +101,7 @@ func (t *trail) each(top *Entry, do func(mark)) error {
 		}
 		level := int(binary.LittleEndian.Uint16(b[1:]))
 		m := mark{kind: b[0], inode: binary.LittleEndian.Uint64(b[3:]), path: binary.LittleEndian.Uint64(b[11:]), in: way[level]}
+		m.takesPath = b[19] != 0
 		if m.kind >= listedDirectory {
 			b = next(listedBytes)
 			m.dir = &Entry{Parent: m.in, Depth: top.Depth + level, pathHash: m.path}
