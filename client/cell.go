@@ -120,7 +120,9 @@ type call struct {
 	attempts                   int
 	// unresolved says that an earlier attempt of a write may have been ordered.
 	unresolved bool
-	refusal    error // the latest
+	// leftOn, unless nil, has yet to answer the only such attempt, and so may still say that it never ran.
+	leftOn  *link
+	refusal error // the latest
 }
 
 var spareCalls = sync.Pool{New: func() any { return new(call) }}

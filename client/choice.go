@@ -26,6 +26,8 @@ const (
 	hedgeGift = 4 * hedgeCost
 	// lastingTrouble is the time after which neither needs credit, and the longest between two races.
 	lastingTrouble = 500 * time.Millisecond
+	// pacedFor outlasts the queue that a gateway lets a user build before it refuses her.
+	pacedFor = 2 * time.Second
 
 	// trialTag is no call's.
 	trialTag = 0
@@ -43,6 +45,9 @@ type choice struct {
 	// nextRace is the trouble at which another race may begin. It is 0 until the first.
 	nextRace    time.Duration
 	hedgeCredit int
+	// pacedUntil is pacedFor past the last word, from any gateway, that the user is over her pace. Her calls and
+	// her trials then wait behind each other at whichever gateway she uses, so an idle one's speed shows nothing.
+	pacedUntil time.Duration
 }
 
 // trial is a link's latest read of the client's own.
@@ -90,6 +95,17 @@ func (c *cell) noteWait(l *link, code meta.Code, wait time.Duration) {
 	c.hedgeCredit++
 }
 
+func (c *choice) noteOverload(reply string, at time.Duration) {
+	if refusal, _ := meta.RefusalIn(reply); refusal.Cause == meta.OverPace {
+		c.pacedUntil = at + pacedFor
+	}
+}
+
+// waitsForPace reports whether a link's waits may be the user's own doing, since its gateway is well and still speaks.
+func (c *cell) waitsForPace(l *link, at time.Duration) bool {
+	return c.pacedUntil != 0 && at < c.pacedUntil && !l.cutOff && at-l.heardAt < latestOverdue
+}
+
 // use makes l, which may be nil, the link that takes new attempts.
 func (c *cell) use(l *link) {
 	if old := c.link; old != nil && old.ctx.Err() == nil {
@@ -124,7 +140,7 @@ func (c *cell) watchLinks(at time.Duration) {
 		c.trouble += sweepEvery
 	}
 	c.watchBypass(at)
-	if winner := c.winner(); winner != nil {
+	if winner := c.winner(); winner != nil && !c.waitsForPace(c.link, at) {
 		c.use(winner)
 	}
 	if c.trouble < c.overdueAfter() {
@@ -200,6 +216,7 @@ func (c *cell) winner() *link {
 // Those that cannot be repeated go on waiting for it.
 func (c *cell) repeatOverdue(l *link, at time.Duration) {
 	lost := l.cutOff || !l.trial.passed && l.trial.age >= lastingTrouble
+	isPaced := c.waitsForPace(l, at)
 	overdue, waiting := at-c.overdueAfter(), false
 	l.left = slices.DeleteFunc(l.left, func(tag uint64) bool {
 		k := c.calls[tag]
@@ -207,9 +224,9 @@ func (c *cell) repeatOverdue(l *link, at time.Duration) {
 		case k == nil || k.link != l || !k.repeatable:
 		case k.sentAt > overdue:
 			return false
-		case lost || k.op.IsUrgent():
+		case lost && !isPaced || k.op.IsUrgent():
 			c.recall(k)
-		case k.concurrent && c.hedgeCredit >= hedgeCost:
+		case k.concurrent && !isPaced && k.leftOn == nil && c.hedgeCredit >= hedgeCost:
 			c.hedgeCredit -= hedgeCost
 			c.recall(k)
 		default:

@@ -26,6 +26,8 @@ type manner struct {
 	paused, stalled, dead bool
 	// renews says that urgent requests succeed whatever the code is, and cutOff that its frames say it is.
 	renews, cutOff bool
+	// cause is that of an Overloaded, unless it is 0.
+	cause meta.Cause
 }
 
 func (m manner) reply(op meta.Op) []byte {
@@ -35,6 +37,8 @@ func (m manner) reply(op meta.Op) []byte {
 		return []byte{byte(meta.OK), sessionSection, 1}
 	case op.IsUrgent() && m.renews:
 		return meta.OK.Reply()
+	case m.cause != 0:
+		return meta.Refusal{Cause: m.cause}.Reply()
 	}
 	return m.code.Reply()
 }
@@ -412,6 +416,40 @@ func TestARefusalOfARepeatedWriteIsUnknown(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALateRefusalSettlesAWriteThatWasRepeated(t *testing.T) {
+	for late, want := range map[meta.Code]meta.Code{meta.Overloaded: meta.Overloaded, meta.NoMajority: meta.Overloaded, meta.OutcomeUnknown: meta.OutcomeUnknown} {
+		onBench(t, 2, func(b *bench) {
+			b.set(0, manner{wait: 400 * time.Millisecond, code: late})
+			// The other gateway passes its trial, and then refuses.
+			time.AfterFunc(soonestOverdue+sweepEvery/2, func() { b.set(1, manner{code: meta.Overloaded}) })
+			_, err := b.cell.do(b.t.Context(), nil, &meta.Request{Op: meta.OpMkdir, Path: "it", Session: 1, ID: 1})
+			b.mu.Lock()
+			defer b.mu.Unlock()
+			if !errors.Is(err, want) || b.copies["it"] < 2 {
+				t.Errorf("after %d copies, a late %v gave %v", b.copies["it"], late, err)
+			}
+		})
+	}
+}
+
+func TestAUserOverHerPaceStaysWithHerGatewayUntilItFails(t *testing.T) {
+	onBench(t, 2, func(b *bench) {
+		b.set(0, manner{wait: 3 * time.Millisecond, cause: meta.OverPace})
+		b.offer(1000, 100*time.Millisecond)
+		b.set(0, manner{wait: 150 * time.Millisecond, cause: meta.OverPace})
+		b.offer(1000, 3*time.Second)
+		stayed := b.tally()
+		if stayed.got[1] > stayed.trials {
+			t.Errorf("she has moved: %+v", stayed)
+		}
+		b.set(0, faults["paused"])
+		b.offer(1000, time.Second)
+		if left := b.tally(); left.got[1] < stayed.got[1]+500 {
+			t.Errorf("she has not left a paused gateway: %+v", left)
+		}
+	})
 }
 
 func TestAnOverloadMovesNobody(t *testing.T) {

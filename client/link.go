@@ -157,6 +157,9 @@ func (c *cell) takeReplies(l *link, items []byte) {
 		l.asked = l.asked && !isFromCell(code)
 		// Each frame's items are freshly allocated, and nothing changes them.
 		text := unsafe.String(&reply[0], len(reply))
+		if code == meta.Overloaded {
+			c.noteOverload(text, at)
+		}
 		switch k := c.calls[tag]; {
 		case tag == trialTag:
 			c.endTrial(l, code, at)
@@ -169,6 +172,8 @@ func (c *cell) takeReplies(l *link, items []byte) {
 			c.answered(k, text)
 		case code == meta.OK && k.attempts > 0:
 			c.end(k, text, nil) // an attempt that was given up has succeeded after all
+		case k.leftOn == l:
+			k.unresolved, k.leftOn = code != meta.Overloaded && code != meta.NoMajority, nil
 		}
 	}
 }

@@ -46,7 +46,7 @@ func (c *cell) answered(k *call, reply string) {
 	}
 	switch code {
 	case meta.OutcomeUnknown:
-		k.unresolved = !k.op.IsRead()
+		k.unresolved, k.leftOn = !k.op.IsRead(), nil
 		c.retry(k, meta.NoMajority, 0)
 	case meta.NoMajority, meta.Overloaded:
 		if refusal, explained := meta.RefusalIn(reply); explained {
@@ -130,6 +130,10 @@ func (c *cell) fail(k *call, why error) {
 // recall gives up waiting for a call's attempt, and sends another at once if it may.
 func (c *cell) recall(k *call) {
 	if !k.link.answeredAll {
+		k.leftOn = nil
+		if !k.unresolved && !k.op.IsRead() {
+			k.leftOn = k.link
+		}
 		k.unresolved = !k.op.IsRead()
 	}
 	k.link.inFlight--
