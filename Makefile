@@ -68,11 +68,12 @@ test-s3: build
 quick:
 	@$(RUN) -quick $(PACKAGES)
 
-# Repeats tests until one fails. FOR is a time, or a count such as 30x.
+# Repeats tests, and gives the rates of those that fail. FOR is a time, or a count such as 30x.
+# SINCE is a commit, and chooses the tests that have changed. CROWD multiplies the tests in a lane.
 FOR ?= 10m
 hunt: RACE ?= 1
 hunt:
-	@$(RUN) -hunt $(FOR) $(PACKAGES)
+	@$(RUN) -hunt $(FOR) $(if $(SINCE),-since $(SINCE)) $(if $(CROWD),-crowd $(CROWD)) $(PACKAGES)
 
 # The tests of the known issues, which are expected to fail. BUGS is a pattern of their IDs.
 # The long ones need an idle machine, or over five minutes.

@@ -45,6 +45,13 @@ func (r *runner) discover(ctx context.Context) ([]job, error) {
 	if err != nil {
 		return nil, err
 	}
+	var changed map[string]bool
+	if r.since != "" {
+		changed, err = changedTests(ctx, r.since)
+	}
+	if err != nil {
+		return nil, err
+	}
 	var plain, raced []job
 	// Each build has its own list, since a file may belong to only one.
 	find := func(jobs *[]job, race bool) error {
@@ -61,7 +68,10 @@ func (r *runner) discover(ctx context.Context) ([]job, error) {
 	if err != nil {
 		return nil, err
 	}
-	unwanted := func(j job) bool { return !wanted.MatchString(j.name) || !r.wants(j) }
+	unwanted := func(j job) bool {
+		isUnchanged := changed != nil && !changed[j.id()] && j.class != builds
+		return isUnchanged || !wanted.MatchString(j.name) || !r.wants(j)
+	}
 	return slices.DeleteFunc(append(plain, raced...), unwanted), context.Cause(ctx)
 }
 

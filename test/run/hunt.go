@@ -43,7 +43,7 @@ func (s *span) Set(text string) (err error) {
 	return nil
 }
 
-// runHunt repeats the jobs until one fails or the span is over. Some failures need
+// runHunt repeats the jobs until the span is over. Some failures need
 // a slow cell and some a fast one, so the lanes take several widths in turn.
 func (r *runner) runHunt(ctx context.Context, jobs []job) {
 	widths := []int{r.width}
@@ -59,15 +59,15 @@ func (r *runner) runHunt(ctx context.Context, jobs []job) {
 	}
 	began := time.Now()
 	over := func() bool {
-		return ctx.Err() != nil || r.report.failed() || r.hunt.time > 0 && time.Since(began) > r.hunt.time
+		return ctx.Err() != nil || r.hunt.time > 0 && time.Since(began) > r.hunt.time
 	}
 	d := deck{jobs: jobs}
 	for turn := 0; len(jobs) > 0 && left > 0 && !over(); turn++ {
 		width := widths[turn%len(widths)]
-		hand := d.deal(len(r.cores.Split(width)), length, min(left, most))
+		hand := d.deal(len(r.cores.Split(width)), length*time.Duration(max(r.crowd, 1)), min(left, most))
 		left -= len(hand)
 		r.report.say("%d runs in lanes of %d cores", len(hand), width)
-		schedule(hand, r.cores, width, func(j job, cores lane.Lane) {
+		schedule(hand, r.cores, width, max(r.crowd, 1), func(j job, cores lane.Lane) {
 			if j.class == computes || j.class == hostile {
 				lanes := cores.Split(width)
 				cores = lanes[rand.N(len(lanes))]

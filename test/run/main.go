@@ -26,6 +26,10 @@ type options struct {
 	// width is how many cores a lane has. If it is 0 the runner chooses.
 	width int
 	hunt  span
+	// since, unless empty, is a commit. Only the tests that have changed since then are run.
+	since string
+	// crowd is how many times the usual number of timed tests share a lane in a hunt.
+	crowd int
 }
 
 func main() {
@@ -38,7 +42,9 @@ func main() {
 	flag.BoolVar(&o.record, "record", false, "write the tests' durations to "+durationsPath)
 	flag.Int64Var(&o.seed, "seed", 1, "the seed of the loads and faults of ./test")
 	flag.IntVar(&o.width, "cores", 0, "how many cores a cell gets (default 4, and in a hunt also 2 and all)")
-	flag.Var(&o.hunt, "hunt", "repeat the tests until one fails, for a `span` such as 10m or 30x at most")
+	flag.Var(&o.hunt, "hunt", "repeat the tests for a `span` such as 10m or 30x, and give the rates of those that fail")
+	flag.StringVar(&o.since, "since", "", "run only the tests that are new or changed since a `commit`")
+	flag.IntVar(&o.crowd, "crowd", 1, "in a hunt, put so many `times` the usual number of timed tests in a lane")
 	flag.Parse()
 	o.packages = flag.Args()
 
@@ -58,8 +64,8 @@ func run(ctx context.Context, o options, out io.Writer) (passed bool, err error)
 	if err != nil {
 		return false, err
 	}
-	if o.width < 0 {
-		return false, errors.New("-cores must be positive")
+	if o.width < 0 || o.crowd < 0 {
+		return false, errors.New("-cores and -crowd must be positive")
 	}
 	dir, err := lane.TempDir()
 	if err != nil {

@@ -14,7 +14,9 @@ import (
 const (
 	slowestShown = 10
 	// skipsShown is how many tests are named for each reason.
-	skipsShown    = 3
+	skipsShown = 3
+	// failuresShown is how many failures of one job are printed in full.
+	failuresShown = 3
 	progressEvery = time.Minute
 )
 
@@ -23,15 +25,17 @@ type report struct {
 	out   io.Writer
 	began time.Time
 
-	mu           sync.Mutex
-	results      []result
-	counts       map[verdict]int
-	failures     []string
-	lastProgress time.Time
+	mu       sync.Mutex
+	results  []result
+	counts   map[verdict]int
+	failures []string
+	// runs and failedRuns are by job.
+	runs, failedRuns map[string]int
+	lastProgress     time.Time
 }
 
 func newReport(out io.Writer) *report {
-	return &report{out: out, began: time.Now(), lastProgress: time.Now(), counts: map[verdict]int{}}
+	return &report{out: out, began: time.Now(), lastProgress: time.Now(), counts: map[verdict]int{}, runs: map[string]int{}, failedRuns: map[string]int{}}
 }
 
 func (r *report) say(format string, args ...any) { fmt.Fprintf(r.out, format+"\n", args...) }
@@ -41,7 +45,12 @@ func (r *report) add(outcome result) {
 	defer r.mu.Unlock()
 	r.results = append(r.results, outcome)
 	r.counts[outcome.verdict]++
+	name := outcome.job.String()
+	r.runs[name]++
 	if outcome.verdict == failed {
+		r.failedRuns[name]++
+	}
+	if outcome.verdict == failed && r.failedRuns[name] <= failuresShown {
 		r.fail(fmt.Sprintf("%v after %.0f s", outcome.job, outcome.took.Seconds()), outcome.complaint)
 	}
 	if time.Since(r.lastProgress) > progressEvery {
@@ -80,8 +89,21 @@ func (r *report) conclude() {
 	for _, text := range r.failures {
 		r.say("\n%s", text)
 	}
+	r.sayRates()
 	r.say("\nthe tests took %v", time.Since(r.began).Round(time.Second))
 	r.say("%d passed, %d failed, %d skipped", r.counts[passed], r.counts[failed], r.counts[skipped])
+}
+
+// sayRates is for a hunt, in which jobs run more than once.
+func (r *report) sayRates() {
+	if len(r.results) == len(r.runs) {
+		return
+	}
+	runs := slices.Sorted(maps.Values(r.runs))
+	r.say("\nEach test ran at least %d times, and the median %d.", runs[0], runs[len(runs)/2])
+	for _, name := range slices.Sorted(maps.Keys(r.failedRuns)) {
+		r.say("  %d of %d runs failed: %s", r.failedRuns[name], r.runs[name], name)
+	}
 }
 
 func (r *report) sayTimes() {

@@ -86,7 +86,7 @@ func TestTheRunnerOnAModuleOfSamples(t *testing.T) {
 		"a broken package": {options: options{tests: "Passes"}, broken: "var _ = missing", want: []string{"1 passed, 1 failed", "undefined: missing"}},
 		"an idle TestMain": {options: options{tests: "Passes"}, broken: "func TestMain(*testing.M) { os.Exit(0) }", want: []string{"1 passed, 1 failed", "lists none"}},
 		"a hunt in vain":   {options: options{tests: "Passes", hunt: span{times: 7}}, passes: true, want: []string{"7 passed, 0 failed"}},
-		"a hunt":           {options: options{tests: "Third", hunt: span{time: time.Hour}}, want: []string{"\n2 passed, ", "at last"}},
+		"a hunt":           {options: options{tests: "Third", hunt: span{times: 7}, crowd: 3}, want: []string{"\n2 passed, 5 failed", "at last", "5 of 7 runs failed"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Chdir(t.TempDir())
@@ -125,7 +125,7 @@ func TestEveryJobRunsOnceAndNoCellSharesItsCores(t *testing.T) {
 			}
 			var mu sync.Mutex
 			running, runs := map[job]lane.Lane{}, map[job]int{}
-			schedule(jobs, cores, lane.Width, func(j job, own lane.Lane) {
+			schedule(jobs, cores, lane.Width, 1, func(j job, own lane.Lane) {
 				mu.Lock()
 				for other, its := range running {
 					overlap := slices.ContainsFunc(own, func(core int) bool { return slices.Contains(its, core) })

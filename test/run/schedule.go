@@ -22,15 +22,15 @@ func (r *runner) prepare(ctx context.Context, jobs []job) {
 }
 
 func (r *runner) runOnce(ctx context.Context, jobs []job) {
-	schedule(jobs, r.cores, cmp.Or(r.width, lane.Width), func(j job, cores lane.Lane) {
+	schedule(jobs, r.cores, cmp.Or(r.width, lane.Width), 1, func(j job, cores lane.Lane) {
 		if ctx.Err() == nil {
 			r.execute(ctx, j, cores)
 		}
 	})
 }
 
-// schedule calls execute once for each job, with the cores that its class is due.
-func schedule(jobs []job, cores lane.Lane, width int, execute func(job, lane.Lane)) {
+// schedule calls execute once for each job, with the cores that its class is due. A lane has crowd timed tests for each core.
+func schedule(jobs []job, cores lane.Lane, width, crowd int, execute func(job, lane.Lane)) {
 	// drain runs a queue's jobs on some cores, so many at a time, until it is empty.
 	drain := func(waiting <-chan job, on lane.Lane, atOnce int) {
 		var workers sync.WaitGroup
@@ -48,10 +48,10 @@ func schedule(jobs []job, cores lane.Lane, width int, execute func(job, lane.Lan
 	computing.Go(func() { drain(computations, cores, len(cores.Split(width))) })
 	work := func(own lane.Lane, timedFirst bool) {
 		if timedFirst {
-			drain(timedTests, own, len(own))
+			drain(timedTests, own, crowd*len(own))
 		}
 		drain(cells, own, 1)
-		drain(timedTests, own, len(own))
+		drain(timedTests, own, crowd*len(own))
 		computing.Go(func() { drain(computations, cores, len(own)-1) })
 	}
 	for i, pair := range cores.Split(2 * width) {
