@@ -1,6 +1,7 @@
 package test
 
 import (
+	"bufio"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -90,5 +91,28 @@ func TestAReceiptShowsWhatWasSentOrIsNotSaved(t *testing.T) {
 	}
 	if _, err = os.Stat(receipt); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("the receipt gives %v", err)
+	}
+}
+
+func TestAPutThatIsInterruptedWhileItAwaitsTheLocksSavesNoReceipt(t *testing.T) {
+	t.Parallel()
+	c := startCellOfUsers(t, smallCell...)
+	c.admin.run("vault", "create", "/deeds", "--mode", "compliance", "--period", "1h", "--settle", "60s")
+	deed, receipt := filepath.Join(t.TempDir(), "deed"), filepath.Join(t.TempDir(), "receipt")
+	setUp(t, errors.Join(os.WriteFile(deed, []byte("text"), 0o644), os.WriteFile(receipt, []byte("an earlier one"), 0o644)))
+	put := exec.CommandContext(patientContext(t), filepath.Join(programs, "ledgerline"), "put", deed, "/deeds/deed", "--receipt", receipt)
+	put.Env = append(os.Environ(), "LEDGERLINE_CONFIG="+c.Config())
+	notes, err := put.StderrPipe()
+	setUp(t, err)
+	setUp(t, put.Start())
+	for lines := bufio.NewScanner(notes); lines.Scan(); {
+		if strings.Contains(lines.Text(), "so that the receipt shows the files locked") {
+			setUp(t, put.Process.Signal(os.Interrupt))
+		}
+	}
+	failure := put.Wait()
+	text, err := os.ReadFile(receipt)
+	if failure == nil || string(text) != "an earlier one" {
+		t.Errorf("put gives %v, and leaves %.100q (%v)", failure, text, err)
 	}
 }

@@ -32,7 +32,11 @@ func main() {
 	}
 	root.SetOut(guarded(os.Stdout))
 	root.SetErr(guarded(os.Stderr))
-	if err := root.ExecuteContext(ctx); err != nil {
+	err := root.ExecuteContext(ctx)
+	if err == nil {
+		err = os.Stdout.Close() // a mount or a network share may save, and fail, only now
+	}
+	if err != nil {
 		fmt.Fprintln(root.ErrOrStderr(), "ledgerline:", inPlainWords(err))
 		os.Exit(1)
 	}

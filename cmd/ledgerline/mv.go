@@ -72,14 +72,14 @@ func (m mover) checkTarget(from string, source *meta.Attr, to string) error {
 	if strings.HasSuffix(to, "/") && source.Type != meta.TypeDirectory {
 		return errFinalSlash
 	}
-	if source.Type != meta.TypeSymlink {
-		return nil
+	target, err := m.Lstat(m.ctx, to)
+	if err == nil && target.Inode == source.Inode {
+		return errSameFile // the rename would succeed, and do nothing
 	}
 	// A symlink that replaced the file which it leads to would leave neither.
-	led, err := m.Stat(m.ctx, from)
-	var target *meta.Attr
-	if err == nil {
-		target, err = m.Lstat(m.ctx, to)
+	led := source
+	if err == nil && source.Type == meta.TypeSymlink {
+		led, err = m.Stat(m.ctx, from)
 	}
 	switch {
 	case isOutage(err):
@@ -89,6 +89,8 @@ func (m mover) checkTarget(from string, source *meta.Attr, to string) error {
 	}
 	return nil
 }
+
+var errSameFile = fmt.Errorf("%w: the source and the target are the same file", meta.Exists)
 
 var errFinalSlash = fmt.Errorf("%w: a path that ends in a slash must be a directory", meta.NotDirectory)
 

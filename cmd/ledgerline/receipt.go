@@ -21,6 +21,9 @@ import (
 // receiptPatience is the longest settling time that a receipt waits for, so as to show the files locked. It is a vault's default.
 const receiptPatience = time.Minute
 
+// errUnsettled discards a receipt that will be taken again, so that a run which then fails has saved none.
+var errUnsettled = errors.New("some files have not settled")
+
 // checkReceiptPossible comes before the deposit, so that a slip costs no time.
 func checkReceiptPossible(in *invocation, file, remote string) error {
 	info, err := os.Lstat(file)
@@ -60,7 +63,8 @@ func saveReceipt(in *invocation, r *report, file, remote string, sent *evidence.
 		return err
 	}
 	unlocked := 0
-	take := func() error {
+	settling := time.Duration(vault.SettleMillis) * time.Millisecond
+	take := func(awaitsLocks bool) error {
 		unlocked = 0
 		return writeWhole(file, func(to io.Writer) error {
 			compare, unproven := sent.Compare(whole)
@@ -70,16 +74,19 @@ func saveReceipt(in *invocation, r *report, file, remote string, sent *evidence.
 					unlocked++
 				}
 			})
-			return cmp.Or(err, unproven())
+			err = cmp.Or(err, unproven())
+			if err == nil && awaitsLocks && unlocked > 0 {
+				return errUnsettled
+			}
+			return err
 		})
 	}
-	err = take()
-	settling := time.Duration(vault.SettleMillis) * time.Millisecond
-	if err == nil && unlocked > 0 && settling <= receiptPatience {
+	err = take(settling <= receiptPatience)
+	if errors.Is(err, errUnsettled) {
 		r.note(fmt.Sprintf("waiting %v, so that the receipt shows the files locked", settling))
 		select {
 		case <-time.After(settling + 2*meta.GraceMillis*time.Millisecond):
-			err = take()
+			err = take(false)
 		case <-in.ctx.Done():
 			err = in.ctx.Err()
 		}

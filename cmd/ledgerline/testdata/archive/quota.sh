@@ -8,6 +8,10 @@ ledgerline quota set /scans --files 4 --bytes 1M
 head -c 1M /dev/urandom >large
 fails 'No space' cp large "$HERE/scans/"
 rm "$HERE/scans/large"
+# Output that is refused only at its close fails the command.
+head -c $((1048576 - 8192)) /dev/zero >"$HERE/scans/filler"
+fails 'no space' bash -c 'exec ledgerline find /scans --csv >"$HERE/scans/inventory"'
+rm "$HERE"/scans/{filler,inventory}
 touch "$THERE"/scans/{2,3,4}
 fails 'No space' mkdir "$THERE/scans/5"
 fails NOT_PERMITTED as_alice quota set /scans --files 0
