@@ -57,6 +57,7 @@ func randomText(size int) string {
 func TestWhatTheModelLeavesOut(t *testing.T) {
 	s := newSite(t)
 	t.Run("a compliance lock holds through every way in", s.testComplianceLock)
+	t.Run("a directory's key is deleted by the version that a listing gives it", s.testNullVersion)
 	t.Run("what is not supported is refused", s.testRefusals)
 	t.Run("no symlink is followed", s.testSymlinks)
 	t.Run("a presigned URL allows one request", s.testPresigned)
@@ -111,6 +112,13 @@ func (s *site) testComplianceLock(t *testing.T) {
 	if !slices.Equal(read, []string{"kept", "kept", "kept"}) {
 		t.Errorf("the mount, get and S3 read %q", read)
 	}
+}
+
+func (s *site) testNullVersion(t *testing.T) {
+	s.want(t, "", model.Alice, to("PUT versioned", "", header{"X-Amz-Bucket-Object-Lock-Enabled": "true"}))
+	s.want(t, "", model.Alice, to("PUT versioned/a/", "", nil))
+	s.want(t, "", model.Alice, to("DELETE versioned/a/?versionId=null", "", nil))
+	s.want(t, "", model.Alice, to("DELETE versioned", "", nil))
 }
 
 func (s *site) testRefusals(t *testing.T) {

@@ -253,7 +253,7 @@ func (b *Bucket) objectIn(e *entry, key, version string) (*Object, error) {
 		o = b.objectOf(key, &e.Attr, parseRecord(e.recordText))
 	}
 	switch {
-	case b.Locks && version != "" && (o == nil || o.Version != version):
+	case b.Locks && version != "" && (o == nil || cmp.Or(o.Version, "null") != version):
 		return nil, errNoSuchVersion
 	case o == nil:
 		return nil, errNoSuchKey
