@@ -21,8 +21,8 @@ import (
 // receiptPatience is the longest settling time that a receipt waits for, so as to show the files locked. It is a vault's default.
 const receiptPatience = time.Minute
 
-// errUnsettled discards a receipt that will be taken again, so that a run which then fails has saved none.
-var errUnsettled = errors.New("some files have not settled")
+// errTakenAgain discards a receipt that will be taken again, so that a run which then fails has saved none.
+var errTakenAgain = errors.New("some files have not settled")
 
 // checkReceiptPossible comes before the deposit, so that a slip costs no time.
 func checkReceiptPossible(in *invocation, file, remote string) error {
@@ -76,13 +76,13 @@ func saveReceipt(in *invocation, r *report, file, remote string, sent *evidence.
 			})
 			err = cmp.Or(err, unproven())
 			if err == nil && awaitsLocks && unlocked > 0 {
-				return errUnsettled
+				return errTakenAgain
 			}
 			return err
 		})
 	}
 	err = take(settling <= receiptPatience)
-	if errors.Is(err, errUnsettled) {
+	if errors.Is(err, errTakenAgain) {
 		r.note(fmt.Sprintf("waiting %v, so that the receipt shows the files locked", settling))
 		select {
 		case <-time.After(settling + 2*meta.GraceMillis*time.Millisecond):
