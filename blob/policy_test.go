@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"os"
 	"regexp"
 	"slices"
@@ -232,4 +233,32 @@ func TestAReadOnlyOpeningWritesNothingButItsTrace(t *testing.T) {
 	if after := b.shows("", "<Key>"); after != before+1 || b.shows("", "/opened-") != traces+1 {
 		t.Errorf("%d objects have become %d", before, after)
 	}
+}
+
+func TestABucketThatRefusesWritesOrIsDownFailsItsTrial(t *testing.T) {
+	a, b := newArchive(t, t.TempDir()), newFakeBucket(t)
+	must(0, a.trust(b.where))
+	try := func(want error, what string) {
+		_, err := blob.TrySaving(t.Context(), a.client)
+		a.fails(err, want, what)
+	}
+	before := b.shows("", "<Key>")
+	try(nil, "a sound bucket")
+	if b.shows("", "<Key>") != before {
+		t.Error("the trial has left an object")
+	}
+	readOnly := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodHead && r.Method != http.MethodGet {
+			w.WriteHeader(http.StatusForbidden)
+			return
+		}
+		b.s3.ServeHTTP(w, r)
+	}))
+	defer readOnly.Close()
+	t.Setenv(blob.AddressVariable, strings.Replace(b.where, must(url.Parse(b.where)).Host, readOnly.Listener.Addr().String(), 1))
+	try(blob.ErrTakesNoSaves, "one that is read-only")
+	down := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }))
+	defer down.Close()
+	t.Setenv(blob.AddressVariable, down.URL+"/archive")
+	try(blob.ErrTakesNoSaves, "one that is down")
 }

@@ -1,11 +1,13 @@
 package blob
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 
@@ -31,11 +33,14 @@ func TrySaving(ctx context.Context, c *client.Client) (isBucket bool, err error)
 		return false, err
 	}
 	given := os.Getenv(AddressVariable)
-	where := given
-	if where == "" {
-		where = a.Where
-	}
+	where := cmp.Or(given, a.Where)
 	isBucket = bucketForm.MatchString(where)
+	if isBucket {
+		err = tryServer(ctx, where)
+	}
+	if err != nil {
+		return isBucket, err
+	}
 	s, err := a.open(ctx, c, given)
 	switch {
 	case err == nil && s.IsCopy() && given == "":
@@ -51,6 +56,29 @@ func TrySaving(ctx context.Context, c *client.Client) (isBucket bool, err error)
 		return isBucket, fmt.Errorf("%w: %v", ErrTakesNoSaves, err)
 	}
 	return isBucket, nil
+}
+
+// tryServer needs no keys, and makes one try, so that a server which is down is known at once.
+func tryServer(ctx context.Context, where string) error {
+	address, err := parseBucketAddress(where)
+	if err != nil {
+		return err
+	}
+	transport, err := minio.DefaultTransport(address.Scheme == "https")
+	if err != nil {
+		return err
+	}
+	defer transport.CloseIdleConnections()
+	request := &http.Request{Method: http.MethodHead, URL: address, Header: http.Header{}}
+	answer, err := transport.RoundTrip(request.WithContext(ctx))
+	if err != nil {
+		return fmt.Errorf("%w: %s: %v", ErrTakesNoSaves, where, err)
+	}
+	answer.Body.Close()
+	if answer.StatusCode >= http.StatusInternalServerError && answer.StatusCode != http.StatusNotImplemented {
+		return fmt.Errorf("%w: %s answers %s", ErrTakesNoSaves, where, answer.Status)
+	}
+	return nil
 }
 
 // shouldBeHere tells a folder whose disk is away from one that this machine never had.

@@ -60,6 +60,8 @@ type putter struct {
 	// localLinks walks the whole original, when it is first needed. topInode is that of its copy.
 	localLinks func() localLinks
 	topInode   uint64
+	// topPath is the copy's, as it was given.
+	topPath string
 	// storeFolder is the local one that the store fills, or nil.
 	storeFolder *meta.Attr
 	// switched has the cells that are known to follow rules 8.
@@ -211,7 +213,7 @@ func (p *putter) locateTop(ctx context.Context, top *placing, remote string) (er
 	if !top.IsDir() && (strings.HasSuffix(remote, "/") || name == "." || name == "..") {
 		return errNeedsOwnPath
 	}
-	top.name = cmp.Or(name, ".")
+	top.name, p.topPath = cmp.Or(name, "."), remote
 	ctx = client.PassingRoot(ctx)
 	if top.IsDir() {
 		err = p.checkWay(ctx, remote)
@@ -504,10 +506,24 @@ func (p *putter) lookUp(e *placing) (*meta.Attr, error) {
 	if e.in.isNew {
 		return nil, nil
 	}
-	request := e.request(meta.OpStat, e.name)
 	if e.Parent == nil && e.IsDir() {
-		request.Flags |= meta.Follow // the user has named it
+		return p.followTop(e)
 	}
+	found, err := p.change(e.request(meta.OpStat, e.name))
+	return found, unlessGone(err)
+}
+
+// followTop is lookUp for the directory that the user has named, which a symlink may lead to.
+func (p *putter) followTop(e *placing) (*meta.Attr, error) {
+	request := e.request(meta.OpStat, e.name)
 	found, err := p.change(request)
+	switch {
+	case err != nil || found.Type != meta.TypeSymlink:
+	case p.isRoot:
+		found, err = StatUnplanted(p.ctx, p.bulk.Client(), p.topPath)
+	default:
+		request.Flags |= meta.Follow
+		found, err = p.change(request)
+	}
 	return found, unlessGone(err)
 }

@@ -156,12 +156,15 @@ func (u *undeleter) makeOrFind(d *restoredDirectory, model *generation) (found *
 		return nil, errNotHers
 	}
 	e.Attr = u.wanted(e, model.attr)
-	isNamed, flags := !isAtOwnPath && e.Parent == nil, e.Weight()
-	if isNamed {
-		flags |= meta.Follow
+	isNamed := !isAtOwnPath && e.Parent == nil
+	lookUp := func() (*meta.Attr, error) {
+		if isNamed {
+			return u.followTop(e)
+		}
+		return u.past.statIn(u.ctx, e.in.attr, e.name, e.Weight())
 	}
 	if !e.in.isNew {
-		found, err = u.past.statIn(u.ctx, e.in.attr, e.name, flags)
+		found, err = lookUp()
 	}
 	if found != nil && !isDirectory(found) && isAtOwnPath && u.mayReplace(e, found) {
 		found, err = nil, u.clearAway(e, d.parent, meta.OpUnlink, found)
@@ -171,7 +174,7 @@ func (u *undeleter) makeOrFind(d *restoredDirectory, model *generation) (found *
 		d.isNew = err == nil
 	}
 	if errors.Is(err, meta.Exists) {
-		found, err = u.past.statIn(u.ctx, e.in.attr, e.name, flags)
+		found, err = lookUp()
 	}
 	switch {
 	case err != nil:

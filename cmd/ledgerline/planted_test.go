@@ -51,10 +51,12 @@ func TestRootRemovesAndReplacesNothingThroughAUsersSymlink(t *testing.T) {
 	_, c, s := startWithSession(t)
 	ctx := t.Context()
 	must(s.MkdirAll(ctx, "/deeds/box/empty", 0o700))
+	must(s.Do(ctx, &meta.Request{Op: meta.OpCreate, Path: "/deeds/file"}))
 	must(s.Mkdir(ctx, "/ada", 0o777))
 	must(s.Do(ctx, &meta.Request{Op: meta.OpSymlink, Path: "/ada/hers", Value: "/deeds", As: &gatewaytest.User.User}))
 	must(s.Symlink(ctx, "/deeds", "/own"))
-	for _, line := range []string{"rm -rf /ada/hers/box", "rmdir /ada/hers/box/empty", "mv /ada/hers/box /deeds/other", "mv -T /deeds/box/empty /ada/hers/box/moved"} {
+	for _, line := range []string{"rm -rf /ada/hers/box", "rmdir /ada/hers/box/empty", "mv /ada/hers/box /deeds/other", "mv -T /deeds/box/empty /ada/hers/box/moved",
+		fmt.Sprintf("point /ada/hers/file --external --size 1 --digest %064d --locator tape:1", 1)} {
 		if err := runLine(t, io.Discard, line); err == nil {
 			t.Errorf("%s succeeded", line)
 		}

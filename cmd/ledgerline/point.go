@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -47,6 +48,13 @@ own. It is recorded as it is given, and no mount can read the file.`,
 		if err != nil || len(sum) != len(request.Digest) {
 			return fmt.Errorf("%w: --digest is 64 hexadecimal digits", meta.Invalid)
 		}
+		if in.User().UID == 0 {
+			found, err := in.statForLock(in.args[0])
+			if err != nil {
+				return about(in.args[0], err)
+			}
+			request.IfInode = found.Inode
+		}
 		request.Digest, request.Flags = meta.Digest(sum), override()
 		isBlank := request.Digest == meta.Digest{} && request.Value == ""
 		if _, isBlob := locator.Parse(request.Value); isBlob && *external {
@@ -80,7 +88,7 @@ func pointAtCopy(in *invocation, store *blob.Store, path string, request meta.Re
 		return nil, fmt.Errorf("%w (a store of your own needs --external)", err)
 	}
 	request.Path, request.Value = path, content.Locator
-	request.IfInode, request.IfVersion = file.Inode, file.Version
+	request.IfInode, request.IfVersion = cmp.Or(request.IfInode, file.Inode), file.Version
 	request.Flags |= meta.Follow
 	return store.Save(in.ctx, content, func() (*meta.Attr, error) {
 		reply, err := in.session.Do(in.ctx, &request)

@@ -17,9 +17,9 @@ A lookup in the trash had the cell follow every live symlink, and merged its tar
 `archive.StatUnplanted` goes one name at a time, and is now the one check for locks, `chmod -r` and the commands that destroy. It follows a symlink only if root or the caller owns it, and nobody else can rename in a directory on its way: a user can move root's symlink too.
 Where a removed directory had the name, the path means that directory. `trash drop` then follows not even root's symlink.
 
-`rm`, `rmdir`, `mv`, `put` and `undelete --to` had the same mistake for uid 0, and use the same check. Other users keep a shell's behaviour there, since modes stop them and the trash undoes it.
+`rm`, `rmdir`, `mv`, `point`, `put` and `undelete --to` had the same mistake for uid 0, and use the same check. Other users keep a shell's behaviour there, since modes stop them and the trash undoes it.
 
-What remains: a user can move a symlink of root's from her own directory into a sticky one. A symlink that takes the last name of a tree's target between `put`'s check and its first write is followed.
+What remains: a user can move a symlink of root's from her own directory into a sticky one. The root directory is taken to be sticky.
 
 ## Cost
 

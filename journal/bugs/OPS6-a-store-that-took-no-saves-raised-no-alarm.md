@@ -21,8 +21,8 @@ Having each failed save tell the cell was the other option. Only uid 0 could, an
 
 ## Cost
 
-A few system calls for each `status`, and about five requests of a bucket, which the console makes once a minute.
+A few system calls for each `status`, and about six requests of a bucket, which the console makes once a minute.
 
 ## Test
 
-`TestAStoreWhoseDiskIsAwayRaisesAnAlarm` and `TestAFolderThatIsReadOnlyOrFullFailsItsTrial`.
+`TestAStoreWhoseDiskIsAwayRaisesAnAlarm`, `TestABucketThatRefusesWritesOrIsDownFailsItsTrial` and `TestAFolderThatIsReadOnlyOrFullFailsItsTrial`.
