@@ -35,6 +35,7 @@ type cell struct {
 	booting bool
 	// gatewayUnheard loses the gateway's echoes, though its links stay up.
 	gatewayUnheard bool
+	gatewayClosed  bool
 
 	// These are what the gateway has been told.
 	view     *wire.View
@@ -159,7 +160,9 @@ func (c *cell) deliver(from *node.Peer, letter nodetest.Letter) {
 		c.toSpare = append(c.toSpare, letter.Message)
 	case letter.To == gateway.ID && letter.GetPing() != nil:
 		if !c.gatewayUnheard {
-			c.monitor(from.ID).Receive(gateway, letter.GetPing().Echo())
+			echo := letter.GetPing().Echo()
+			echo.GetEcho().Closed = c.gatewayClosed
+			c.monitor(from.ID).Receive(gateway, echo)
 		}
 	case letter.To == gateway.ID:
 		c.tellGateway(letter.Message)

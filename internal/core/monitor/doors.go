@@ -1,6 +1,9 @@
 package monitor
 
-import "ledgerline/internal/core/node"
+import (
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+)
 
 const (
 	// gatewayQuietTicks is half as much again as the time between a gateway's echoes. It is all that an outage of the gateways costs a lease.
@@ -24,10 +27,21 @@ type doors struct {
 	returnIn node.Ticks
 	// owed is how long lease time must run to make up for the earlier returns.
 	owed node.Ticks
+	// closed has the gateways whose last echo said so. They still speak, for the answers that they owe.
+	closed map[string]bool
 }
 
-func (d *doors) hear(from *node.Peer) {
+func (d *doors) hear(from *node.Peer, message *wire.Message) {
 	if from.Kind != node.Gateway {
+		return
+	}
+	if echo := message.GetEcho(); echo != nil {
+		if d.closed == nil {
+			d.closed = map[string]bool{}
+		}
+		d.closed[from.ID] = echo.Closed
+	}
+	if d.closed[from.ID] {
 		return
 	}
 	if !d.heard {

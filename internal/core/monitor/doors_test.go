@@ -21,6 +21,16 @@ func TestLeaseTimeStandsStillWhileNoGatewayIsHeard(t *testing.T) {
 	c.expectTimeToReconnect()
 }
 
+func TestLeaseTimeStandsStillWhileTheOnlyGatewayTakesItsLeave(t *testing.T) {
+	c := newCell(t)
+	c.gatewayClosed = true
+	if passed := c.leaseMillisIn(3 * node.Second); passed > 260 {
+		t.Errorf("%d ms of lease time passed while nobody could renew", passed)
+	}
+	c.gatewayClosed = false
+	c.expectTimeToReconnect()
+}
+
 func TestARestartOfTheCellLeavesTimeToReconnect(t *testing.T) {
 	c := newCell(t)
 	c.gatewayUnheard = true

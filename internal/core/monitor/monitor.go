@@ -203,7 +203,7 @@ func (m *Monitor) logControl(c *wire.Control) {
 
 // Receive implements node.Actor.
 func (m *Monitor) Receive(from *node.Peer, message *wire.Message) {
-	m.doors.hear(from)
+	m.doors.hear(from, message)
 	if from.Kind == node.Monitor && !m.replica.meet(from) {
 		return
 	}

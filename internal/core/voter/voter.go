@@ -66,6 +66,8 @@ type Recipient interface {
 
 // Voter is a gateway's actor. All its methods are events of that actor.
 type Voter struct {
+	// Closed tells the monitors that no client can renew through this gateway any more.
+	Closed bool
 	// Cells is how many its gateway tells clients of. The leader serves none that tells of too few.
 	Cells uint32
 
@@ -248,7 +250,9 @@ func (v *Voter) Receive(from *node.Peer, m *wire.Message) {
 	case *wire.Message_Refusal:
 		v.refused(from.ID, body.Refusal)
 	case *wire.Message_Ping:
-		v.env.Send(from.ID, body.Ping.Echo())
+		echo := body.Ping.Echo()
+		echo.GetEcho().Closed = v.Closed
+		v.env.Send(from.ID, echo)
 	case *wire.Message_Alarm:
 		v.alarmed(from.ID, body.Alarm)
 	case *wire.Message_Outcome:

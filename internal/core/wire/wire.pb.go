@@ -6783,7 +6783,9 @@ func (x *Ping) GetFitness() *Fitness {
 type Echo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in the Ping.
-	SentAt        int64 `protobuf:"varint,1,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
+	SentAt int64 `protobuf:"varint,1,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
+	// The gateway is about to end, and takes no more requests.
+	Closed        bool `protobuf:"varint,2,opt,name=closed,proto3" json:"closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6823,6 +6825,13 @@ func (x *Echo) GetSentAt() int64 {
 		return x.SentAt
 	}
 	return 0
+}
+
+func (x *Echo) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
 }
 
 // Fitness is what a monitor knows of how well it could lead.
@@ -9560,9 +9569,10 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x06gained\x18\xc8\x05 \x01(\x03R\x06gainedJ\x04\b\x04\x10\x05J\x06\b\x8f\x02\x10\x90\x02\"S\n" +
 	"\x04Ping\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x122\n" +
-	"\afitness\x18\x02 \x01(\v2\x18.ledgerline.wire.FitnessR\afitness\"\x1f\n" +
+	"\afitness\x18\x02 \x01(\v2\x18.ledgerline.wire.FitnessR\afitness\"7\n" +
 	"\x04Echo\x12\x17\n" +
-	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\"\xac\x01\n" +
+	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x16\n" +
+	"\x06closed\x18\x02 \x01(\bR\x06closed\"\xac\x01\n" +
 	"\aFitness\x12\x18\n" +
 	"\areaches\x18\x01 \x03(\tR\areaches\x12\x1b\n" +
 	"\tdisk_wait\x18\x02 \x01(\x03R\bdiskWait\x12\x1a\n" +

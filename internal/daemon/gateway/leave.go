@@ -28,6 +28,7 @@ func Leave(actor node.Actor) {
 	time.Sleep(noticeTime)
 
 	g.stopTaking()
+	g.post(func() { g.Closed = true })
 	streamsEnded := make(chan struct{})
 	go func() {
 		g.server.GracefulStop()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
@@ -117,7 +118,17 @@ func (r recipient) Deliver(_ uint64, reply []byte) { r(reply) }
 
 // Watch reads changes whenever there may be some, so that each page of them is voted on like any reply.
 func (s metadataService) Watch(in *api.ChangesRequest, stream api.Metadata_WatchServer) error {
-	ctx := stream.Context()
+	ctx, stop := context.WithCancel(stream.Context())
+	defer stop()
+	defer context.AfterFunc(s.taking, stop)()
+	err := s.watch(ctx, in, stream)
+	if s.taking.Err() != nil {
+		return status.Error(codes.Unavailable, errLeaving.Error())
+	}
+	return err
+}
+
+func (s metadataService) watch(ctx context.Context, in *api.ChangesRequest, stream api.Metadata_WatchServer) error {
 	request, err := requestOf(meta.OpChanges, in)
 	if err != nil {
 		return api.StatusError(err)
