@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -19,6 +20,15 @@ import (
 // keptFile is served as by NFS: the kernel keeps its pages between opens.
 type keptFile struct {
 	fs.MemRegularFile
+	hasRotted atomic.Bool
+}
+
+func (f *keptFile) Read(_ context.Context, _ fs.FileHandle, _ []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
+	text := "text"
+	if f.hasRotted.Load() {
+		text = "rott"
+	}
+	return fuse.ReadResultData([]byte(text)[min(offset, 4):]), 0
 }
 
 func (f *keptFile) Open(context.Context, uint32) (fs.FileHandle, uint32, syscall.Errno) {
@@ -27,7 +37,7 @@ func (f *keptFile) Open(context.Context, uint32) (fs.FileHandle, uint32, syscall
 
 func TestACheckOnAShareReadsNoCachedPage(t *testing.T) {
 	ctx, point, root := t.Context(), t.TempDir(), new(fs.Inode)
-	served := &keptFile{fs.MemRegularFile{Data: []byte("text"), Attr: fuse.Attr{Mode: 0o400}}}
+	served := &keptFile{MemRegularFile: fs.MemRegularFile{Data: []byte("text"), Attr: fuse.Attr{Mode: 0o400}}}
 	options := &fs.Options{MountOptions: fuse.MountOptions{DirectMount: true}}
 	options.OnAdd = func(ctx context.Context) {
 		root.AddChild("blob", root.NewPersistentInode(ctx, served, fs.StableAttr{}), false)
@@ -39,7 +49,7 @@ func TestACheckOnAShareReadsNoCachedPage(t *testing.T) {
 	file := &meta.Attr{Size: 4, Digest: sha256.Sum256([]byte("text"))}
 	gatewaytest.Must(s.rehash(ctx, origin{name: "blob"}, file, nil))
 	gatewaytest.Must(os.ReadFile(filepath.Join(point, "blob")))
-	served.Write(ctx, nil, []byte("rot"), 0)
+	served.hasRotted.Store(true)
 	_, err := s.rehash(ctx, origin{name: "blob"}, file, nil)
 	if !errors.Is(err, ErrCorrupt) {
 		t.Errorf("the damaged blob gave %v", err)
