@@ -1,49 +1,109 @@
 package mount
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
+	"ledgerline/meta"
 )
 
-// This file is about the files that are still open, as far as the mount has heard, when the kernel ends the connection.
-// Any unmount drops the releases that have not been sent. A forced one also cuts off those who are still writing.
+// This file is about the files that are still open, as far as the mount has heard, when it ends. Any unmount drops the releases
+// that have not been sent. A forced one also cuts off those who are still writing, and nothing tells them from those who had finished.
 
 // leavingTime is how long an unmount may take to leave the directory, once it has ended the connection.
 const leavingTime = time.Second / 2
 
-// releaseClosedFiles makes up for the dropped releases. A file that may be unfinished is left as by a mount that dies.
+// unmounting is what the mount knows of how the connection ended.
+type unmounting int
+
+const (
+	orderly unmounting = iota
+	forced
+	// unannounced may be either. Linux announces an orderly unmount only to a mount on a disk.
+	unannounced
+)
+
+func (fs *filesystem) judgeUnmount() unmounting {
+	switch {
+	case fs.server.heardDestroy.Load():
+		return orderly
+	case fs.server.awaitsDestroy.Load(), fs.staysOnItsDirectory():
+		return forced
+	}
+	return unannounced
+}
+
+// staysOnItsDirectory shows that a forced unmount has found the mount busy, with any file or directory.
+func (fs *filesystem) staysOnItsDirectory() bool {
+	for began := time.Now(); fs.isOnItsDirectory(); time.Sleep(releaseTime) {
+		if time.Since(began) > leavingTime {
+			return true
+		}
+	}
+	return false
+}
+
+// releaseClosedFiles makes up for the dropped releases, once the kernel has ended the connection.
 func (m *Mount) releaseClosedFiles() (err error) {
 	open := m.fs.handles.drain()
-	held := map[*handle]bool{}
-	for _, h := range open {
-		held[h] = h.writes() && m.fs.holdsForWriting(cmp.Or(h.process, h.writingOpener), h.node) // first, since the cut may end that process
+	if len(open) == 0 {
+		return nil
 	}
-	isBusy := len(open) > 0 && m.fs.staysOnItsDirectory()
-	isForced := isBusy || m.fs.server.awaitsDestroy.Load()
+	how := m.fs.judgeUnmount()
+	var cutOff []*handle
 	inUse := map[*node]bool{}
 	for _, h := range open {
 		h.released.Store(true)
 		h.view.endWriting()
-		held[h] = held[h] || h.writes() && (!h.mayBeClosed.Load() || m.fs.isHeldByAnybody(h.node) || h.mayHaveDiedOfAbort(isForced))
-		// Only mappings write after the last close. So on a busy mount no other file has anything left that is worth the risk of a hidden holder.
-		mayBeHeld := h.writes() && isBusy && (h.process == 0 || !h.unreported.Load())
-		if held[h] || mayBeHeld {
+		if h.writes() && !m.fs.hadFinished(h, how) {
+			cutOff = append(cutOff, h)
 			inUse[h.node] = true
-			err = m.errStillInUse()
 		}
 	}
-	if isForced || !m.fs.server.heardDestroy.Load() {
-		err = errors.Join(err, m.fs.keepFormerContents(open, inUse))
+	if len(cutOff) > 0 {
+		err = m.leaveUnfinished(cutOff)
 	}
 	for _, h := range open {
-		if held[h] {
-			m.fs.leaveAsPart(h)
-		} else if !inUse[h.node] {
+		if !inUse[h.node] {
 			err = errors.Join(err, m.fs.release(h))
+		}
+	}
+	return err
+}
+
+// hadFinished reports whether a writer whose release has not come may be released all the same. In doubt that must spoil nothing.
+func (fs *filesystem) hadFinished(h *handle, how unmounting) bool {
+	n := h.node
+	switch {
+	case how == forced, !h.mayBeClosed.Load():
+		return false
+	case how == orderly:
+		return true
+	case fs.isHeldByAnybody(n):
+		return false
+	}
+	n.work.Lock()
+	defer n.work.Unlock()
+	if fs.isDeposit(n) {
+		return !h.unreported.Load() && !h.progress.unfinished && !h.progress.staysOpen
+	}
+	return !h.unreported.Load() || n.stored().Digest == meta.Digest{} // no saved byte is replaced in a linker's new output
+}
+
+// leaveUnfinished saves nothing more for some writers, lets no vault lock their files, and returns the error that says so.
+func (m *Mount) leaveUnfinished(open []*handle) error {
+	err := m.errStillInUse()
+	isAside := map[*node]bool{}
+	for _, h := range open {
+		if h.unreported.Load() && !isAside[h.node] {
+			isAside[h.node] = true
+			err = errors.Join(err, m.fs.setAside(h))
+		}
+	}
+	for _, h := range open {
+		if h.writes() && m.fs.isDeposit(h.node) {
+			m.fs.leaveAsPart(h)
 		}
 	}
 	return err
@@ -58,56 +118,10 @@ func (fs *filesystem) leaveAsPart(h *handle) {
 	}
 }
 
-// staysOnItsDirectory shows that a forced unmount has found the mount busy, with any file or directory.
-func (fs *filesystem) staysOnItsDirectory() bool {
-	for began := time.Now(); fs.isOnItsDirectory(); time.Sleep(releaseTime) {
-		if time.Since(began) > leavingTime {
-			return true
-		}
+// awaitMappersReleases comes before the mount's own unmount, which would drop those that are on their way.
+func (fs *filesystem) awaitMappersReleases() {
+	isAwaited := func(h *handle) bool { return !h.released.Load() }
+	for began := time.Now(); slices.ContainsFunc(fs.unattendedHandles(), isAwaited) && time.Since(began) < leavingTime; {
+		time.Sleep(releaseTime)
 	}
-	return false
-}
-
-// isHeldByAnybody also finds a child that has inherited a descriptor or a mapping.
-func (fs *filesystem) isHeldByAnybody(n *node) bool {
-	return anyProcess(func(process uint32) bool { return fs.holdsForWriting(process, n) })
-}
-
-// watchMappers follows a write through a mapping. Whoever has faulted a page in may be a child of the opener. It needs the work lock.
-func (h *handle) watchMappers() {
-	if h.mappers == nil {
-		h.mappers = []*watchedProcess{watchProcess(h.process), watchProcess(processOf(fuse.Caller{Pid: h.reader.Load()}))}
-	}
-}
-
-// forgetMappers needs the work lock.
-func (h *handle) forgetMappers() {
-	for _, p := range h.mappers {
-		p.forget()
-	}
-	h.mappers = nil
-}
-
-// mayHaveDiedOfAbort reports whether a mapping may have ended only because its next fault gave SIGBUS. A program may catch that and exit.
-// After an unmount that is known to be forced, it takes proof that nobody who could have had the mapping has ended.
-func (h *handle) mayHaveDiedOfAbort(isForced bool) bool {
-	h.node.work.Lock()
-	defer h.node.work.Unlock()
-	if !h.unreported.Load() {
-		return false
-	}
-	hasEnded := func(p *watchedProcess) bool { return p.wasKilled() || isForced && p.isGone() }
-	return slices.ContainsFunc(h.mappers, hasEnded) || isForced && !h.heirs.areAllAlive()
-}
-
-// holdsForWriting reports whether a process has a descriptor or a mapping through which it can write a file.
-func (fs *filesystem) holdsForWriting(process uint32, n *node) bool {
-	writes := func(descriptor uint64) bool {
-		return hasMode(process, descriptor, 0o200) || hasMode(process, descriptor, 0o600)
-	}
-	return slices.ContainsFunc(fs.mappingsIn(process, n), isSharedForWriting) || slices.ContainsFunc(fs.descriptorsIn(process, n), writes)
-}
-
-func isSharedForWriting(permissions string) bool {
-	return permissions[1] == 'w' && permissions[3] == 's'
 }

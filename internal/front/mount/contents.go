@@ -340,7 +340,7 @@ func (fs *filesystem) resize(h *handle, size int64, from origin) error {
 		}
 		n.noteCut(size)
 		if size == 0 {
-			h.progress.noteEmptied()
+			h.noteEmptied()
 		}
 		n.edits.Resize(d.size, size)
 		d.size = size
@@ -412,7 +412,7 @@ func (fs *filesystem) edit(h *handle, end uint64, lock func(*node), apply change
 	defer h.node.work.Unlock()
 	err := fs.editLocked(h, end, apply)
 	if err == nil {
-		h.progress.killed = false // another process goes on with the descriptor
+		h.progress.killedEarly = false // another process does the writing
 	}
 	return err
 }
@@ -451,13 +451,16 @@ func (fs *filesystem) editOnce(h *handle, emptying bool, apply change) (mayRetry
 		if err != nil {
 			return err == errSuperseded, err
 		}
-		if !emptying {
-			err = fs.checkOwnDeposit(h)
-		}
-		if err != nil {
+		n.deposit.meet(n.baseAttr())
+	}
+	if !emptying {
+		err = fs.checkOwnDeposit(h)
+	}
+	if err != nil {
+		if n.draft == nil {
 			n.discard()
-			return false, err
 		}
+		return false, err
 	}
 	d.base = n.edits.Base()
 	if n.draft == nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -20,19 +21,17 @@ func isDyingBySignal(thread uint32) bool {
 
 // processStat has some fields of proc_pid_stat(5). It is zero for a thread that /proc does not show.
 type processStat struct {
-	isShown, isExiting bool
-	status             unix.WaitStatus
-	parent             uint32
+	isExiting bool
+	// isMereFork says that it still runs the program that its parent did.
+	isMereFork bool
+	status     unix.WaitStatus
 	// startTick is by currentTick.
 	startTick uint64
-	// reapedFaults grows with each child that it waits for, unless it ignoresChildren.
-	reapedFaults    uint64
-	ignoresChildren bool
 }
 
 func statOf(thread uint32) processStat {
-	// The fields are numbered as in the manual, and exiting is PF_EXITING.
-	const firstAfterName, parentField, flagsField, faultsField, startField, ignoredField, statusField, exiting = 3, 4, 9, 11, 22, 33, 52, 0x4
+	// The fields are numbered as in the manual, and the flags are PF_EXITING and PF_FORKNOEXEC.
+	const firstAfterName, flagsField, startField, statusField, exiting, mereFork = 3, 9, 22, 52, 0x4, 0x40
 	if !isSeen(thread) {
 		return processStat{}
 	}
@@ -46,36 +45,20 @@ func statOf(thread uint32) processStat {
 		return value
 	}
 	return processStat{
-		isShown: true, isExiting: number(flagsField)&exiting != 0, status: unix.WaitStatus(number(statusField)),
-		parent: uint32(number(parentField)), startTick: number(startField),
-		reapedFaults: number(faultsField), ignoresChildren: number(ignoredField)&(1<<(unix.SIGCHLD-1)) != 0,
+		isExiting: number(flagsField)&exiting != 0, isMereFork: number(flagsField)&mereFork != 0,
+		status: unix.WaitStatus(number(statusField)), startTick: number(startField),
 	}
 }
 
-// watchedProcess is one whose end the mount may have to judge after its parent has waited for it. Nil is no process.
+// watchedProcess is one whose end the mount may have to judge after its parent has waited for it.
 type watchedProcess struct {
 	id uint32
 	// descriptor is its pidfd, or -1.
 	descriptor int
 }
 
-// watchProcess returns nil for the number 0.
-func watchProcess(id uint32) *watchedProcess {
-	if id == 0 {
-		return nil
-	}
-	descriptor, err := unix.PidfdOpen(int(id), 0)
-	if err != nil {
-		descriptor = -1
-	}
-	return &watchedProcess{id, descriptor}
-}
-
 // wasKilled asks /proc first, since the pidfd has the status only once that shows the process no longer, and only from Linux 6.15 on.
-func (p *watchedProcess) wasKilled() bool {
-	if p == nil {
-		return false
-	}
+func (p watchedProcess) wasKilled() bool {
 	if isDyingBySignal(p.id) {
 		return true
 	}
@@ -84,17 +67,46 @@ func (p *watchedProcess) wasKilled() bool {
 	return err == nil && info.Mask&unix.PIDFD_INFO_EXIT != 0 && unix.WaitStatus(info.Exit_code).Signaled()
 }
 
-// isGone is true as soon as the process has given up its memory.
-func (p *watchedProcess) isGone() bool {
-	if p == nil {
-		return false
+// watchList lets no process go without asking how it has fared.
+type watchList []watchedProcess
+
+func (w watchList) ids() (ids []uint32) {
+	for _, p := range w {
+		ids = append(ids, p.id)
 	}
-	_, err := os.Readlink(fmt.Sprintf("/proc/%d/exe", p.id))
-	return err != nil
+	return ids
 }
 
-func (p *watchedProcess) forget() {
-	if p != nil && p.descriptor >= 0 {
-		unix.Close(p.descriptor)
+func (w *watchList) add(id uint32) {
+	if slices.Contains(w.ids(), id) {
+		return
 	}
+	descriptor, err := unix.PidfdOpen(int(id), 0)
+	if err != nil {
+		descriptor = -1
+	}
+	*w = append(*w, watchedProcess{id, descriptor})
+}
+
+// dismiss takes some processes off the list, and reports whether any of those was killed.
+func (w *watchList) dismiss(ids []uint32) (anyKilled bool) {
+	*w = slices.DeleteFunc(*w, func(p watchedProcess) bool {
+		if !slices.Contains(ids, p.id) {
+			return false
+		}
+		anyKilled = anyKilled || p.wasKilled()
+		if p.descriptor >= 0 {
+			unix.Close(p.descriptor)
+		}
+		return true
+	})
+	return anyKilled
+}
+
+// ended returns those that are ending or have ended.
+func (w watchList) ended() []uint32 {
+	return slices.DeleteFunc(w.ids(), func(id uint32) bool {
+		stat := statOf(id)
+		return stat != processStat{} && !stat.isExiting
+	})
 }

@@ -26,9 +26,10 @@ def threads():
     for _ in range(8):
         threading.Thread(target=time.sleep, args=[60], daemon=True).start()
 
-def link():
-    pages = ctypes.c_void_p(libc.mmap(None, 4, mmap.PROT_WRITE, mmap.MAP_SHARED, f, ctypes.c_long(0)))
+def link(protection=mmap.PROT_WRITE):
+    pages = ctypes.c_void_p(libc.mmap(None, 4, protection, mmap.MAP_SHARED, f, ctypes.c_long(0)))
     os.close(f)
+    libc.mprotect(pages, 4, mmap.PROT_WRITE)
     ctypes.memmove(pages, b"HALF", 4)
     return pages
 
@@ -45,11 +46,22 @@ def fill_in_child(end):
     os.close(closing)
     os.wait()
 
-def fill_beside_child():
-    pages = mmap.mmap(f, 4)
+def in_child(work):
+    if os.fork() == 0:
+        work()
+        os._exit(0)
+    os.wait()
+
+def leave_heir():
+    ended, lives = os.pipe()
+    subprocess.Popen(["cat"], stdin=ended, pass_fds=[f])
+
+def fill_beside_child(shares_mapping):
+    pages = mmap.mmap(f, 4) if shares_mapping else None
     bystander = os.fork()
     if bystander == 0:
         time.sleep(60)
+    pages = pages or mmap.mmap(f, 4)
     pages[:] = b"HALF"
     os.close(f)
     pages.close()
@@ -77,16 +89,30 @@ func TestAVaultLocksNothingThatAKilledWriterLeaves(t *testing.T) {
 		{"libc.msync(link(), 4, 4); die()", "HALF"},
 		{"fill_in_child(lambda pages: die())", "HALF"},
 		{"fill_in_child(lambda pages: (pages.flush(), die()))", "HALF"},
+		{"child('printf more; kill -9 $$'); os.write(f, b'!')", "halfmore!"},
+		{"in_child(lambda: (os.write(f, b'a'), child('printf b'), die()))", "halfab"},
+		{"leave_heir(); libc.msync(link(), 4, 4); die()", "HALF"},
+		{"link(mmap.PROT_READ); die()", "HALF"},
+		{"link(0); die()", "HALF"},
+		{"pages = mmap.mmap(f, 4); in_child(lambda: (pages.write(b'HA'), die()))", "HAlf"},
+		{"pages = mmap.mmap(f, 4); in_child(lambda: (pages.write(b'HA'), pages.flush(), die()))", "HAlf"},
+		{"pages = link(); in_child(lambda: (ctypes.memmove(pages, b'ha', 2), die()))", "haLF"},
+		{"pages = link(); in_child(lambda: (ctypes.memmove(pages, b'ha', 2), libc.msync(pages, 4, 4), die()))", "haLF"},
+		{"fill_beside_child(True)", "HALF"},
 	}
 	wholes := []ending{
 		{"os._exit(1)", "half"},
 		{"threads(); os._exit(0)", "half"},
 		{"child('kill -9 $$'); os.close(f)", "half"},
-		{"child('printf more; kill -9 $$'); os.write(f, b'!')", "halfmore!"},
+		{"child('printf more; kill -9 $$'); os.ftruncate(f, 0); os.pwrite(f, b'anew', 0)", "anew"},
+		{"leave_heir(); link()", "HALF"},
+		{"link(mmap.PROT_READ)", "HALF"},
+		{"pages = link(); in_child(lambda: ctypes.memmove(pages, b'ha', 2))", "haLF"},
+		{"libc.msync(link(), 4, 4); child = subprocess.run(['sh', '-c', 'kill -9 $$'])", "HALF"},
 		{"os.close(f); die()", "half"},
 		{"link()", "HALF"},
 		{"fill_in_child(lambda pages: os._exit(0))", "HALF"},
-		{"fill_beside_child()", "HALF"},
+		{"fill_beside_child(False)", "HALF"},
 		{"threads(); link(); os._exit(0)", "HALF"},
 		{"pages = link(); time.sleep(1); libc.munmap(pages, 4)", "HALF"},
 		{"libc.munmap(link(), 4); os.rename(sys.argv[1], sys.argv[1] + '~'); os.rename(sys.argv[1] + '~', sys.argv[1])", "HALF"},

@@ -96,16 +96,17 @@ func (fs *filesystem) mayBuildOn(n *node, version meta.Attr, writers ...*handle)
 	return fs.followsRules7(n)
 }
 
-// checkOwnDeposit is for a new draft, which may not begin with what another client has put in place of the writer's last save.
+// checkOwnDeposit comes before a writer's change, which may not be laid over what another client has saved since that writer began.
 func (fs *filesystem) checkOwnDeposit(h *handle) error {
-	if len(h.progress.saved) == 0 {
+	n := h.node
+	if n.deposit.replacedAt < h.progress.beganAt || slices.Contains(n.edits.writers, h) {
 		return nil
 	}
-	mayBuild, err := fs.mayBuildOn(h.node, h.node.baseAttr(), h)
+	mayBuild, err := fs.mayBuildOn(n, n.baseAttr())
 	if err != nil || mayBuild {
 		return err
 	}
-	return fs.reportLoss(h.node, contents.ErrConflict)
+	return fs.reportLoss(n, contents.ErrConflict)
 }
 
 // isPart asks the cell.

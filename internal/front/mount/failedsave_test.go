@@ -223,6 +223,7 @@ func TestAWholeDepositIsLockedWhateverFailsAfterIt(t *testing.T) {
 func TestADeadMountsDepositIsLockedUnlessItHadMoreToSave(t *testing.T) {
 	underEachRules(t, func(t *testing.T, r *rig) {
 		r.makeVault("v")
+		r.hideWriters()
 		m := r.mount()
 		deferLastCloses(t)
 		whole, part := r.depositPart(m, "v/whole"), r.depositPart(m, "v/part")

@@ -41,8 +41,6 @@ type handle struct {
 	keepsUnsettled bool
 	// progress says how far it has got with a deposit. The work lock guards it.
 	progress progress
-	// mappedBy is the process that closerOf last found to have a deposit mapped, or 0.
-	mappedBy atomic.Uint32
 	// place is the link that it was opened by.
 	place place
 
@@ -83,10 +81,8 @@ type handle struct {
 	leastEnd uint64
 	// unreported says that mappings have written since its last close or fsync. It is changed under the work lock.
 	unreported atomic.Bool
-	// mappers are the processes that are likeliest to have made those writes. The work lock guards it.
-	mappers []*watchedProcess
-	// heirs may have inherited a mapping of it. It is zero unless the handle reads and writes.
-	heirs heirs
+	// openTick is when it was opened, by currentTick.
+	openTick uint64
 	// since is the number that its open has among the attempts.
 	since uint64
 	// mayBeClosed says that a close has followed its open, and every call that has changed the file through it.
@@ -339,9 +335,7 @@ func (h *handle) noteOpener(caller fuse.Caller) {
 	} else {
 		h.writingOpener = processOf(caller)
 	}
-	if h.reads() && h.writes() {
-		h.heirs = heirsOf(h.process)
-	}
+	h.openTick = currentTick()
 }
 
 // attach makes a handle one of its node's.
@@ -349,7 +343,7 @@ func (h *handle) attach() {
 	n := h.node
 	n.work.Lock()
 	defer n.work.Unlock()
-	h.progress.openedAt = n.deposit.now()
+	h.noteAttached()
 	n.addHandle(h)
 }
 
@@ -553,7 +547,6 @@ func (fs *filesystem) detach(h *handle) (err error) {
 	n.removeHandle(h)
 	h.view.restIfClosed()
 	h.keepFormer(nil)
-	h.forgetMappers()
 	successor := slices.IndexFunc(n.handles, (*handle).writes)
 	h.noteRelease()
 	fs.dropIfGivenUp(h)

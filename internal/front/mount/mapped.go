@@ -138,7 +138,6 @@ func (fs *filesystem) writePages(h *handle, data []byte, offset int64) {
 	}
 	for _, mapper := range mappers {
 		mapper.unreported.Store(true)
-		mapper.watchMappers()
 	}
 	if h.failure != nil {
 		fail(mappers, h.failure)
@@ -154,8 +153,7 @@ func (fs *filesystem) writePages(h *handle, data []byte, offset int64) {
 	case err == nil:
 		n.edits.addWriters(mappers...)
 		for _, mapper := range mappers {
-			mapper.noteShare()
-			mapper.progress.noteMappersFate() // a process that dies waits for its pages
+			mapper.notePages()
 		}
 	case n.draft == nil, hadWritten, changed, errors.Is(err, contents.ErrConflict):
 		fail(mappers, fs.abandon(n, err))

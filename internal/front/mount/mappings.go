@@ -15,14 +15,18 @@ import (
 // mappingsIn returns the permissions, such as "rw-s", of a process's mappings of a file.
 func (fs *filesystem) mappingsIn(process uint32, n *node) (permissions []string) {
 	maps, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", process)) // the process may be hidden from the mount
-	device := fs.device.Load()
-	file := []string{fmt.Sprintf("%02x:%02x", unix.Major(device), unix.Minor(device)), strconv.FormatUint(n.inode, 10)}
 	for line := range strings.Lines(string(maps)) {
-		if fields := strings.Fields(line); len(fields) >= 5 && slices.Equal(fields[3:5], file) {
+		if fields := strings.Fields(line); fs.isMappingOf(fields, n) {
 			permissions = append(permissions, fields[1])
 		}
 	}
 	return permissions
+}
+
+// isMappingOf takes the fields of a line of /proc/PID/maps.
+func (fs *filesystem) isMappingOf(fields []string, n *node) bool {
+	device := fs.device.Load()
+	return len(fields) >= 5 && fields[4] == strconv.FormatUint(n.inode, 10) && fields[3] == fmt.Sprintf("%02x:%02x", unix.Major(device), unix.Minor(device))
 }
 
 // staysBehind reports whether a lock is to leave a view its version: that is mapped, and

@@ -117,6 +117,8 @@ type filesystem struct {
 	// retries holds a channel for the outcome of each release that has left that table to keep trying, which it does until ending is closed.
 	retries table[chan error]
 	ending  chan struct{}
+	// isLeaving says that the mount is about to end, though the kernel is still using it.
+	isLeaving atomic.Bool
 	// closedMappers has as its keys each *handle that may be mapped, from its first close to the end of its release.
 	closedMappers sync.Map
 	losses        losses
@@ -230,12 +232,14 @@ func (m *Mount) Run(ctx context.Context) (err error) {
 	case <-unmounted:
 	case <-ctx.Done():
 		var busy atomic.Bool
+		m.fs.awaitMappersReleases()
 		go m.unmount(&busy)
 		select {
 		case <-unmounted:
 		case <-time.After(lingerTime):
 			if busy.Load() || len(m.fs.handles.all()) > 0 {
-				return m.errStillInUse()
+				m.fs.isLeaving.Store(true)
+				return m.leaveUnfinished(m.fs.handles.all())
 			}
 			return nil // another mount namespace has a copy, which nobody is using
 		}

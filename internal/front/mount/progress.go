@@ -6,14 +6,13 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
-
 	"ledgerline/client"
 	"ledgerline/internal/front/mount/contents"
 	"ledgerline/meta"
 )
 
-// This file decides whether a deposit is whole: its writers on this machine have all closed it, and none has failed or been killed.
+// This file decides whether a deposit is whole: its writers on this machine have all closed it, and there is no sign that one has failed or
+// been killed. A part can be finished, and a locked file can never be mended. So no close undoes such a sign, and only a new copy does.
 // whole.go tells the cell. All here needs the work lock, unless it takes that.
 
 // deposit is what a node knows of its writers.
@@ -23,6 +22,17 @@ type deposit struct {
 	// writers have a share in it. One that broke off stays after its release, since it has spoilt the others' work.
 	writers []*handle
 	told    verdict
+	// known has the contents that this mount last found or saved, and any later ones that the cell may have taken from it.
+	known []client.Content
+	// replacedAt is when it last found others.
+	replacedAt uint64
+}
+
+// meet comes before a writer opens the file or begins a draft.
+func (d *deposit) meet(saved meta.Attr) {
+	if !isAmong(d.known, saved) {
+		d.known, d.replacedAt = []client.Content{contentOf(&saved)}, d.now()
+	}
 }
 
 func (d *deposit) now() uint64 {
@@ -33,6 +43,8 @@ func (d *deposit) now() uint64 {
 // progress is how far one writer has got. Its moments are its deposit's, and are 0 for what has not happened.
 type progress struct {
 	openedAt, firstChangeAt uint64
+	// beganAt is when it opened the file or last emptied it.
+	beganAt uint64
 	// closedAt is its latest close after which the cell may have had the file as whole.
 	closedAt uint64
 	// sharedAt is when it last made or changed the file.
@@ -43,15 +55,21 @@ type progress struct {
 	filled int64
 	// unfinished says that it has a share, and that no close has finished that.
 	unfinished bool
-	// killed says that a signal has ended its program, and no call has changed the file since.
+	// staysOpen says that its latest close is known not to have been the last.
+	staysOpen bool
+	// killed says that a signal has ended a process which had opened, changed or mapped the file.
 	killed bool
-	// isChanged says that a change has followed its latest close by a process that lives.
-	// closerDied says that the latest close was by one that a signal was ending.
-	isChanged, closerDied bool
+	// killedEarly says that one has ended any process with the descriptor, and that no call has changed the file, before or since.
+	killedEarly bool
+	// hasNewPages says that mappings have written since its latest close by a process that lives.
+	hasNewPages bool
 	// thread made the latest change, and belongs to process.
 	thread, process uint32
-	// mapper is nil unless a process still had the file mapped at the latest close.
-	mapper *watchedProcess
+	// changers have changed the file, and have not closed it since.
+	changers []uint32
+	// mappers may have the file mapped. Their heirs are among them as of newestWatched, which is from newestProcess.
+	mappers       watchList
+	newestWatched string
 	// failedChange is why its latest change failed, unless that asked for what no file can hold.
 	// failedSync is why its latest fsync or close failed, unless a change has followed.
 	failedChange, failedSync error
@@ -62,6 +80,17 @@ type progress struct {
 }
 
 func (p *progress) hasShare() bool { return p.sharedAt != 0 }
+
+func (p *progress) wasKilled() bool { return p.killed || p.killedEarly }
+
+func (h *handle) noteAttached() {
+	d, p := &h.node.deposit, &h.progress
+	if h.writes() {
+		d.meet(h.node.stored())
+	}
+	p.openedAt = d.now()
+	p.beganAt = p.openedAt
+}
 
 // setback returns the failure at which the writer may have given up.
 func (p *progress) setback() error { return cmp.Or(p.failedChange, p.failedSync) }
@@ -86,7 +115,7 @@ func (h *handle) noteShare() {
 		d.writers = append(d.writers, h)
 	}
 	p.sharedAt, p.leftAt = d.now(), 0
-	p.unfinished, p.isChanged = true, true
+	p.unfinished = true
 }
 
 // noteMade is for the writer of a new file, which is a part from the start. It takes the work lock.
@@ -115,6 +144,9 @@ func (h *handle) noteChange(err error) {
 	if thread := h.thread.Load(); p.hasShare() && thread != p.thread {
 		p.thread, p.process = thread, h.usingProcess()
 	}
+	if !slices.Contains(p.changers, p.process) {
+		p.changers = append(p.changers, p.process)
+	}
 }
 
 // noteFailedChange is noteChange for a failure outside the draft, which it returns. It takes the work lock.
@@ -131,60 +163,57 @@ func (p *progress) noteWritten(written contents.Extent) {
 	}
 }
 
-func (p *progress) noteEmptied() { p.filled = math.MaxInt64 }
-
-// closer is the caller of a close.
-type closer struct {
-	process uint32
-	// isDying says that a signal is ending it.
-	isDying bool
-	// mapper is a process that can still write the file through a mapping, or 0.
-	mapper uint32
+// noteEmptied is for a writer that begins a new copy.
+func (h *handle) noteEmptied() {
+	p := &h.progress
+	p.filled, p.beganAt, p.killed = math.MaxInt64, h.node.deposit.now(), false
 }
 
-// closerOf looks at the caller only in a vault. The work lock must be free, since a munmap may be waiting for that, and hides its mappings meanwhile.
-func (fs *filesystem) closerOf(h *handle, caller fuse.Caller) *closer {
-	if !fs.isDeposit(h.node) {
-		return new(closer)
+// notePages follows a write through a mapping that may be the handle's.
+func (h *handle) notePages() {
+	p := &h.progress
+	h.noteShare()
+	if p.hasShare() {
+		p.hasNewPages = true
+		h.watchHeirsOfMappings()
+		p.dismissMappers(p.mappers.ended()) // a process that dies waits for its pages
 	}
-	c := &closer{process: processOf(caller), isDying: isDyingBySignal(caller.Pid)}
-	if !h.reads() {
-		return c
-	}
-	for _, process := range slices.Compact([]uint32{h.mappedBy.Load(), c.process, h.process}) {
-		if slices.ContainsFunc(fs.mappingsIn(process, h.node), isSharedForWriting) {
-			c.mapper = process
-			break
-		}
-	}
-	h.mappedBy.Store(c.mapper)
-	return c
+}
+
+func (p *progress) dismissMappers(processes []uint32) {
+	wasKilled := p.mappers.dismiss(processes)
+	p.killed = p.killed || wasKilled && p.hasShare()
 }
 
 // noteCloser comes before the save of a close. A process that has only inherited the descriptor ends nothing by its death.
 func (h *handle) noteCloser(c *closer) {
 	p := &h.progress
-	p.mapper.forget()
-	p.mapper = watchProcess(c.mapper)
-	isWriter := p.firstChangeAt == 0 || slices.Contains([]uint32{p.process, h.process, h.writingOpener}, c.process)
-	p.killed = p.killed || c.isDying && isWriter && p.hasShare()
-	p.unfinished = p.hasShare() && (p.killed || c.mapper != 0 || c.isDying && p.unfinished)
-	p.isChanged, p.closerDied = p.isChanged && c.isDying, c.isDying && c.mapper == 0
-}
-
-// noteMappersFate is for a handle whose mapping may have outlived its last close.
-func (p *progress) noteMappersFate() {
-	p.killed = p.killed || p.hasShare() && p.mapper.wasKilled()
+	p.dismissMappers(c.unmapped)
+	p.newestWatched = ""
+	for _, process := range c.mappers {
+		p.mappers.add(process)
+	}
+	switch {
+	case !c.isDying:
+		p.hasNewPages = false
+	case !p.hasShare():
+	case p.hasNewPages: // Linux does not say whose pages it sends
+		p.killed = true
+	case p.firstChangeAt == 0:
+		p.killedEarly = true
+	case c.process == h.openingProcess(), c.process == p.process, slices.Contains(p.changers, c.process):
+		p.killed = true
+	}
+	p.changers = slices.DeleteFunc(p.changers, func(process uint32) bool { return process == c.process })
+	p.unfinished = p.hasShare() && (p.wasKilled() || len(p.mappers) > 0 || c.isDying && p.unfinished)
+	p.staysOpen = c.isNotLast
 }
 
 // noteRelease finishes what mappings have written since the last close, for which no call comes.
 func (h *handle) noteRelease() {
 	p := &h.progress
-	p.noteMappersFate()
-	p.mapper.forget()
-	p.mapper = nil
-	// Linux does not say whose pages it sends. But they have no writer left who could call them whole.
-	p.killed = p.killed || p.hasShare() && p.isChanged && p.closerDied
+	p.dismissMappers(p.mappers.ids())
+	p.staysOpen = false
 	if h.mayMap && h.mayBeClosed.Load() {
 		p.unfinished = false
 	}
@@ -196,7 +225,7 @@ func (h *handle) noteRelease() {
 // hasClosedWell reports whether a writer has closed the file after its last change, and nothing has gone wrong.
 func (h *handle) hasClosedWell() bool {
 	p := &h.progress
-	return p.hasShare() && !p.unfinished && !p.killed && p.setback() == nil && h.failure == nil
+	return p.hasShare() && !p.unfinished && !p.wasKilled() && p.setback() == nil && h.failure == nil
 }
 
 // hasMadeStandIn reports whether a writer has only made the file, with no mode, as GNU tar does in place of a symlink.
@@ -233,9 +262,12 @@ func (d *deposit) dismissUnfinished() {
 }
 
 // hasSaved reports whether a file holds what was saved with a writer's changes.
-func (p *progress) hasSaved(attr meta.Attr) bool {
-	return slices.ContainsFunc(p.saved, func(c client.Content) bool {
-		return c.Size == attr.Size && (c.Digest == attr.Digest || isHidden(&attr))
+func (p *progress) hasSaved(attr meta.Attr) bool { return isAmong(p.saved, attr) }
+
+// isAmong goes by the size alone if a digest is hidden.
+func isAmong(versions []client.Content, attr meta.Attr) bool {
+	return slices.ContainsFunc(versions, func(c client.Content) bool {
+		return c.Size == attr.Size && (c.Digest == attr.Digest || c.Digest == meta.HiddenDigest || isHidden(&attr))
 	})
 }
 

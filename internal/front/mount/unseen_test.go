@@ -37,6 +37,24 @@ func (u unseen) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to strin
 	return u.RawFileSystem.Rename(cancel, in, from, to)
 }
 
+// unseenWriters hides those who write and close too.
+type unseenWriters struct{ unseen }
+
+func (u unseenWriters) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	in.Pid = 0
+	return u.RawFileSystem.Write(cancel, in, data)
+}
+
+func (u unseenWriters) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Status {
+	in.Pid = 0
+	return u.RawFileSystem.Flush(cancel, in)
+}
+
+// hideWriters keeps the mounts that are started after it from telling the close of a copy from the last.
+func (r *rig) hideWriters() {
+	r.intercept = func(served fuse.RawFileSystem) fuse.RawFileSystem { return unseenWriters{unseen{served}} }
+}
+
 func TestAnUnseenCallerHasHerGroupsAndNoOthers(t *testing.T) {
 	r := newRig(t)
 	r.shell(r.mount(), 0, "mkdir ours ours/d theirs; echo plan | tee ours/f > secret; chgrp -R 500 ours; chgrp 600 theirs secret; chmod -R g+w,o= *", "")

@@ -13,7 +13,8 @@ import (
 
 // This file tells the cell whether a deposit is whole (journal/deposits-in-the-mount.md). It is made and saved as a part, which never
 // settles, so a mount that dies or is cut off need say nothing. A close says that it is whole. Linux does not say whether a close is the
-// last, so that is taken back before a further change, and if no release follows. All here needs the work lock, unless it takes that.
+// last. So one says nothing if another descriptor is in sight, and its word is taken back before a further change, and if no release follows.
+// All here needs the work lock, unless it takes that.
 
 // verdict is what this mount has last told the cell of a deposit.
 type verdict int
@@ -44,7 +45,7 @@ func (fs *filesystem) flagOfSave(n *node, closing *handle) meta.Flags {
 	switch {
 	case !fs.isDeposit(n):
 		return 0
-	case closing.isWhole():
+	case closing.isWhole() && !closing.progress.staysOpen:
 		return meta.Whole
 	case closing == nil && fs.mayHaveJoinedOtherMount(n):
 		return partUnderRules8
@@ -57,6 +58,10 @@ func (n *node) noteSave(content client.Content, flag, sent meta.Flags, err error
 	if flag == 0 || err != nil && !errors.Is(err, meta.OutcomeUnknown) {
 		return
 	}
+	if err == nil {
+		n.deposit.known = nil
+	}
+	n.deposit.known = append(n.deposit.known, content)
 	for _, h := range slices.Concat(n.edits.writers, n.handles) {
 		p := &h.progress
 		if len(p.saved) == 0 && !slices.Contains(n.edits.writers, h) {
@@ -80,21 +85,22 @@ func (n *node) noteSave(content client.Content, flag, sent meta.Flags, err error
 // saveDepositAtClose fails after a setback, since the writer may have given up at that.
 func (fs *filesystem) saveDepositAtClose(h *handle, by *closer) error {
 	n, p := h.node, &h.progress
+	by.isNotLast = by.isNotLast || fs.isLeaving.Load() // nobody may be left to take its word back
 	h.noteCloser(by)
 	err := cmp.Or(h.failure, p.setback(), n.setbackOfDraft())
 	if err == nil {
 		err = fs.commit(n, h)
 	}
-	if err == nil && h.isWhole() {
+	if err == nil && h.isWhole() && !p.staysOpen {
 		err = asFailedSave(n, fs.sayWhole(h))
 	}
 	if err != nil {
 		p.failedSync = err
 	}
-	if err != nil || p.killed {
+	if err != nil || p.wasKilled() {
 		p.leftAt = n.deposit.now()
 	}
-	if p.unfinished {
+	if p.unfinished || p.staysOpen {
 		_ = fs.takeBackWhole(h) // the release tries again
 	}
 	fs.expectRelease(h)

@@ -68,6 +68,7 @@ func TestAVaultLocksNoPartWhoseMountIsCutOffAfterItsSave(t *testing.T) {
 func TestABlankDepositSettlesIfItsMountDiesBeforeTheRelease(t *testing.T) {
 	r := newRig(t)
 	r.makeVault("v")
+	r.hideWriters()
 	m := r.mount()
 	deferLastCloses(t)
 	holes := r.open(m.path("v/holes"))
@@ -82,6 +83,7 @@ func TestABlankDepositSettlesIfItsMountDiesBeforeTheRelease(t *testing.T) {
 func TestACloseThatWasNotTheLastIsTakenBack(t *testing.T) {
 	underEachRules(t, func(t *testing.T, r *rig) {
 		r.makeVault("v")
+		r.hideWriters()
 		m := r.mount()
 		files := map[string]*os.File{}
 		for _, name := range []string{"v/empty", "v/text", "v/finished"} {
@@ -102,6 +104,7 @@ func TestACloseThatWasNotTheLastIsTakenBack(t *testing.T) {
 func TestAWriteFailsUnlessItCanTakeBackAClose(t *testing.T) {
 	r := newRig(t)
 	r.makeVault("v")
+	r.hideWriters()
 	m := r.mountWith(r.dialImpatiently(), 0)
 	deferLastCloses(t)
 	file := r.open(m.path("v/f"))
@@ -175,9 +178,7 @@ func TestAStalledWriterUnlocksNoDepositThatWasRepeated(t *testing.T) {
 
 		own := stall("v/same mount")
 		r.ok(useFile(here.path("v/same mount"), os.O_WRONLY, writingAt("part and rest", 0)))
-		if r.isPart("v/same mount") {
-			t.Error("a deposit that was written anew is a part")
-		}
+		gatewaytest.Eventually(t, "a deposit that was written anew is whole", func() bool { return !r.isPart("v/same mount") })
 		r.ok(own.Close())
 		r.awaitReleases(here)
 
@@ -219,6 +220,7 @@ func TestUnderRules7AStalledWriterUnlocksNoDepositThatAnotherMountWroteAnew(t *t
 func TestADepositOutlastsTheSwitchOfRules(t *testing.T) {
 	r := newRigUnder(t, meta.Rules7)
 	r.makeVault("v")
+	r.hideWriters()
 	m := r.mount()
 	deferLastCloses(t)
 	beginnings := map[string]func(*os.File) error{
@@ -327,6 +329,16 @@ func TestAResumedDepositIsAPartUntilItIsClosed(t *testing.T) {
 	})
 }
 
+// whileCutOff runs something once a mount has lost its session, and before it has opened v/f again.
+func (r *rig) whileCutOff(m *Mount, run func()) {
+	n := m.fs.nodes.get(must(r.client.Stat(r.Context(), "v/f")).Inode)
+	n.work.Lock()
+	defer n.work.Unlock()
+	r.endSession(m)
+	run()
+	r.ok(m.fs.refresh(n))
+}
+
 func TestAMountThatWasCutOffAddsNothingToAnothersDeposit(t *testing.T) {
 	for name, hasDraft := range map[string]bool{"saved": false, "with a draft": true} {
 		t.Run(name, func(t *testing.T) {
@@ -339,20 +351,62 @@ func TestAMountThatWasCutOffAddsNothingToAnothersDeposit(t *testing.T) {
 			if hasDraft {
 				r.ok(writing(", middle")(file))
 			}
-			func() {
-				n := first.fs.nodes.get(must(r.client.Stat(t.Context(), "v/f")).Inode)
-				n.work.Lock() // which keeps the first from opening it again
-				defer n.work.Unlock()
-				r.endSession(first)
-				r.ok(second.write("v/f", "begin, middle and end"))
-			}()
-			r.ok(first.fs.refresh(first.fs.nodes.get(must(r.client.Stat(t.Context(), "v/f")).Inode)))
+			r.whileCutOff(first, func() { r.ok(second.write("v/f", "begin, middle and end")) })
 			r.want(cmp.Or(writing(" and end")(file), file.Sync()), syscall.ESTALE)
 			r.want(file.Close(), syscall.ESTALE)
 			r.awaitLock("v/f")
 			r.holds(second.path("v/f"), "begin, middle and end")
 		})
 	}
+}
+
+func TestAWriterThatWasCutOffBeforeItsFirstWriteAddsNothingToAnothersDeposit(t *testing.T) {
+	for name, meanwhile := range map[string]func(later *os.File) error{
+		"alone":                         func(*os.File) error { return nil },
+		"beside a later writer's draft": writing("."),
+		"beside a later writer's save":  func(later *os.File) error { return errors.Join(writing(".")(later), later.Sync()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			must(r.session.Mkdir(t.Context(), "v", 0o777))
+			must(r.session.MakeVault(t.Context(), "v", meta.Compliance, time.Hour, time.Hour))
+			first, second := r.mount(), r.mount()
+			r.ok(first.write("v/f", "begin"))
+			r.awaitReleases(first)
+			file := r.openWith(first.path("v/f"), os.O_WRONLY|os.O_APPEND)
+			r.whileCutOff(first, func() { r.ok(second.write("v/f", "begin and end")) })
+			r.ok(meanwhile(r.openWith(first.path("v/f"), os.O_WRONLY|os.O_APPEND)))
+			r.want(writing(" and end")(file), syscall.ESTALE)
+			r.want(file.Close(), syscall.ESTALE)
+			if saved := string(must(os.ReadFile(second.path("v/f")))); strings.TrimSuffix(saved, ".") != "begin and end" {
+				t.Errorf("the vault has %q", saved)
+			}
+		})
+	}
+}
+
+func TestAVaultLocksNoPartWhoseMountDiesJustAfterTheCloseOfACopy(t *testing.T) {
+	r := newRig(t)
+	r.makeVault("v")
+	m := r.mount()
+	deferLastCloses(t)
+	r.ok(closeCopy(r.depositPart(m, "v/own copy")))
+	r.ok(r.handToChild(r.depositPart(m, "v/child's copy")).Close())
+	first := exec.Command("echo", "first of several")
+	first.Stdout = r.open(m.path("v/loop"))
+	r.ok(first.Run())
+	r.kill(m)
+	r.expectUnlocked("v/own copy", "v/child's copy", "v/loop")
+}
+
+// handToChild has a child keep a file open until the test ends.
+func (r *rig) handToChild(file *os.File) *os.File {
+	child := exec.Command("cat")
+	child.Stdout = file
+	input := must(child.StdinPipe())
+	r.ok(child.Start())
+	r.Cleanup(func() { _ = errors.Join(input.Close(), child.Wait()) })
+	return file
 }
 
 func TestACloseUnderAHoldFinishesADepositOrFails(t *testing.T) {
