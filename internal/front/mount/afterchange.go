@@ -36,7 +36,7 @@ func (fs *filesystem) keepAsking(n *node) {
 			continue // the save will report it
 		}
 		n.mu.Lock()
-		n.later.checked = changes
+		n.later.checked, n.later.checkedMtime = changes, n.attr.Mtime
 		n.mu.Unlock()
 		fs.hideIfLocked(n)
 	}

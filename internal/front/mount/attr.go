@@ -14,7 +14,6 @@ import (
 )
 
 const (
-	privilegeBits = syscall.S_ISUID | syscall.S_ISGID
 	// ownersOnly are the attributes that nobody but the owner or the superuser can set.
 	ownersOnly = meta.SetMode | meta.SetUID | meta.SetGID | meta.SetAtime | meta.SetMtime
 	// preferredBytes is the size of transfer that stat suggests to programs.
@@ -148,7 +147,9 @@ func (fs *filesystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 	}
 	if resize && err == nil {
 		if number, isOpen := in.GetFh(); isOpen {
-			err = fs.truncateOpen(fs.handles.get(number), int64(size))
+			h := fs.handles.get(number)
+			h.changingUser.Store(in.Caller.Uid)
+			err = fs.truncateOpen(h, int64(size))
 		} else {
 			err = fs.truncate(v, in.Caller, int64(size))
 		}
@@ -226,6 +227,10 @@ func (fs *filesystem) sendAttributes(n *node, header *fuse.InHeader, request *me
 		request.As, request.IfVersion = superuser, n.stored().Version
 		reply, err = fs.reach(n, p, *request, fs.cell.do)
 	}
+	if fs.isOpenOnlyHere(n, err) {
+		n.setAttributesHere(request)
+		return nil
+	}
 	if err != nil {
 		return staleIfGone(err)
 	}
@@ -237,10 +242,4 @@ func (fs *filesystem) sendAttributes(n *node, header *fuse.InHeader, request *me
 		fs.noteFirstMode(n)
 	}
 	return nil
-}
-
-// onlyDropsPrivilege recognises the kernel clearing setuid and setgid before a
-// write, which it does in the name of a writer who need not be the owner.
-func onlyDropsPrivilege(request meta.Request, attr meta.Attr) bool {
-	return request.Set == meta.SetMode && request.Mode&^attr.Mode == 0 && (request.Mode^attr.Mode)&^privilegeBits == 0
 }

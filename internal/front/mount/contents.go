@@ -128,6 +128,7 @@ func (fs *filesystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 	pages := contents.Extent{Start: offset, End: offset + int64(len(data))}
 	defer h.view.hasPages.Store(true)
 	continues := h.beginPart(in)
+	h.changingUser.Store(in.Uid)
 	h.view.expectGap(in.Offset)
 	lock := func(*node) {
 		fs.lockToWrite(h.view)
@@ -253,6 +254,7 @@ func (fs *filesystem) streamOf(n *node) func() (*blob.Stream, error) {
 // Fallocate reserves room in the scratch copy, but not in the store.
 func (fs *filesystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	h := fs.handles.get(in.Fh)
+	h.changingUser.Store(in.Uid)
 	err := fs.allocate(h, in)
 	if err == nil && fs.Sync {
 		err = fs.saveChange(h, nil)
@@ -443,7 +445,7 @@ func (fs *filesystem) editLocked(h *handle, end uint64, apply change) (err error
 // editOnce may be tried again if a new draft's base was replaced and collected before it could be fetched.
 func (fs *filesystem) editOnce(h *handle, emptying bool, apply change) (mayRetry bool, err error) {
 	n := h.node
-	d := draft{handle: h, author: h.user}
+	d := draft{handle: h, author: h.user, dropsPrivilege: h.isUnprivileged()}
 	var broken passes
 	if n.edits == nil {
 		broken = fs.passesOfKept(h, toWrite, n.viewsWith(anyHandle)...)
@@ -470,6 +472,7 @@ func (fs *filesystem) editOnce(h *handle, emptying bool, apply change) (mayRetry
 		d.size = n.draft.size
 		d.blank = n.draft.blank
 		d.atime = n.draft.atime
+		d.dropsPrivilege = d.dropsPrivilege || n.draft.dropsPrivilege
 		d.keep = n.draft.keep & meta.SetAtime
 	}
 	n.edits.addWriters(h)

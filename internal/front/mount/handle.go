@@ -103,6 +103,8 @@ type handle struct {
 	besideWriteOnly *bool
 	// thread is the latest to have opened, written or synced it, and so is likely to have a descriptor of it.
 	thread atomic.Uint32
+	// changingUser is the uid that last wrote, truncated or allocated through it. The kernel lets one such call run at a time.
+	changingUser atomic.Uint32
 	polling
 	// failure says why what was written through the handle is lost. The work lock guards it too.
 	failure error
@@ -290,7 +292,10 @@ func (fs *filesystem) open(v *view, caller fuse.Caller, access meta.Access) (*ha
 	h := &handle{node: n, view: v, access: access, user: fs.as(caller, n.inode), opener: caller, place: n.placeFor(caller.Pid)}
 	h.noteOpener(caller)
 	err := fs.openInCell(h)
-	if fs.openCameFirst(h, err) {
+	if err == nil {
+		fs.lookingAgain.take(caller.Pid)
+	}
+	if fs.openCameFirst(h, err) && !fs.shouldLookAgain(h) {
 		n.observeGone()
 	} else if err != nil {
 		return nil, staleIfGone(err)

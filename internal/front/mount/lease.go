@@ -24,7 +24,8 @@ var errLockLost = errors.New("a lock has ended with the mount's session, and ano
 // lease is the cell's side of a lock. It ends with its session, and so in the very round from
 // which the cell refuses all of the session's writes. That fences every file, and not only the locked one.
 type lease struct {
-	id      uint64
+	id uint64
+	// session is nil if the file lives only on this mount. The cell then knows nothing of the lease.
 	session *client.Session
 	// cell is the index of its cell, and lost is closed once the session has ended there.
 	cell int
@@ -43,7 +44,7 @@ func (l *lease) isReleased() bool { return isClosed(l.released) }
 
 // mayHaveEnded goes by this machine's clock. Lease time stands still in an outage, so the doubt may pass.
 func (l *lease) mayHaveEnded() bool {
-	return !l.session.KeptAlive(l.cell) || uptime.Now() >= time.Duration(l.renewedAt.Load())+lockTTL
+	return l.session != nil && (!l.session.KeptAlive(l.cell) || uptime.Now() >= time.Duration(l.renewedAt.Load())+lockTTL)
 }
 
 // lockRequest asks the cell to take a lock, or to look for one in its way.
@@ -66,6 +67,9 @@ func (fs *filesystem) acquire(l lock) (*lease, error) {
 	}
 	sentAt := uptime.Now()
 	reply, err := fs.through(l.handle, lockRequest(meta.OpAcquire, l))
+	if fs.livesOnlyHere(l.handle, err) {
+		return &lease{released: make(chan struct{})}, nil
+	}
 	taken := &lease{
 		session: l.handle.session, cell: meta.CellOf(l.handle.node.inode), lost: l.handle.lost,
 		holders: []*meta.User{l.user, l.handle.user}, released: make(chan struct{}),
@@ -159,6 +163,9 @@ func (fs *filesystem) releaseUnused(candidates, inUse locks) (lost bool) {
 
 func (fs *filesystem) releaseLease(l *lease) (mayBeLost bool) {
 	close(l.released)
+	if l.session == nil {
+		return false
+	}
 	err := l.send(meta.OpRelease)
 	if err != nil {
 		fs.cell.giveUp(l, err)

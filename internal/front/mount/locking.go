@@ -75,6 +75,9 @@ func (fs *filesystem) findRival(request lock) (lock, error) {
 // findRivalElsewhere needs the work lock.
 func (fs *filesystem) findRivalElsewhere(request lock) (lock, error) {
 	reply, err := fs.through(request.handle, lockRequest(meta.OpGetLease, request))
+	if fs.livesOnlyHere(request.handle, err) {
+		return lock{}, nil
+	}
 	if err != nil {
 		return lock{}, err
 	}
@@ -199,8 +202,8 @@ func (fs *filesystem) changeLocks(n *node, request lock) error {
 	if request.mode != unlocked && held.of(request.owner).anyLost() {
 		return errLockLost
 	}
-	if request.mode == meta.Exclusive && request.handle.failure == syscall.ESTALE {
-		return syscall.ESTALE // nothing that it writes will be saved, and a mapping's program checks no other result
+	if failure := request.handle.failure; request.mode == meta.Exclusive && (failure == syscall.ESTALE || errors.Is(failure, errInDoubt)) {
+		return failure // nothing that it writes will be saved, and a mapping's program checks no other result
 	}
 	if len(held.against(request)) > 0 {
 		return meta.Conflict
@@ -222,7 +225,7 @@ func (fs *filesystem) changeLocks(n *node, request lock) error {
 	}
 	next := held.after(request)
 	err := fs.giveLeases(next, held)
-	if err == nil && request.mode != unlocked {
+	if err == nil && request.mode != unlocked && request.handle.session != nil {
 		err = fs.refresh(n)
 		if err == nil {
 			fs.followEverywhere(request)

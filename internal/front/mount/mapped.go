@@ -147,6 +147,7 @@ func (fs *filesystem) writePages(h *handle, data []byte, offset int64) {
 	var changed bool
 	err := fs.editLocked(h, uint64(offset)+uint64(len(data)), func(_ *node, d *draft) (_ effect, err error) {
 		changed, err = fs.writeChanges(h, d, pages)
+		d.dropsPrivilege = d.dropsPrivilege || slices.ContainsFunc(mappers, (*handle).isUnprivileged)
 		return effect{}, err
 	})
 	switch {

@@ -104,6 +104,8 @@ type filesystem struct {
 	foundDirectories notes[uint32, foundDirectory]
 	// outdatedOpens has the file's version for each open that admit has refused, until it is tried again.
 	outdatedOpens notes[refusedOpen, uint64]
+	// lookingAgain has the threads whose open shouldLookAgain has turned back, until their next.
+	lookingAgain notes[uint32, struct{}]
 
 	nodes    *nodes
 	tree     *kernelTree

@@ -182,9 +182,15 @@ func (fs *filesystem) takeInNewest(n *node) error {
 	return fs.mergeIfBehind(n)
 }
 
+// errInDoubt gives EIO. Any other error would have the writers repeat changes that may be in the file.
+var errInDoubt = errors.New("an earlier save, whose outcome is unknown, may have stored some of them")
+
 // abandon drops a draft that must never be saved, and returns the error that
 // its writers get from now until they close the file.
 func (fs *filesystem) abandon(n *node, why error) error {
+	if n.edits != nil && n.edits.IsInDoubt() {
+		why = fmt.Errorf("%w (%v)", errInDoubt, why)
+	}
 	failure := fs.reportLoss(n, why)
 	if n.edits != nil {
 		for _, h := range n.edits.writers {
@@ -200,6 +206,8 @@ func (fs *filesystem) reportLoss(n *node, why error) error {
 	fs.Log.Error("changes to a file were dropped, and will not be saved", "inode", n.inode, "why", why)
 	failure := fmt.Errorf("the changes to inode %d were dropped: %v", n.inode, why)
 	switch {
+	case errors.Is(why, errInDoubt):
+		failure = fmt.Errorf("the changes to inode %d cannot be saved: %w", n.inode, why)
 	case errors.Is(why, contents.ErrConflict), why == syscall.ESTALE:
 		failure = syscall.ESTALE
 	case errors.Is(why, meta.Retained):

@@ -36,6 +36,8 @@ type node struct {
 	scratch *contents.Copy
 	fetched client.Content
 	deposit deposit
+	// ownXattrs are those that have been set since the cell destroyed it.
+	ownXattrs map[string]string
 	// edits is there exactly while there is a draft.
 	edits *edits
 
@@ -75,7 +77,7 @@ type draft struct {
 	base client.Content
 	// atime counts only if keep says so.
 	mtime, atime int64
-	// decided is when it got that mtime.
+	// decided is when its mtime was set, or else when it or a save that it has taken in was last written.
 	decided int64
 	// blank says that the contents are all zeros, and so need no blob.
 	blank bool
@@ -86,6 +88,8 @@ type draft struct {
 	// keep says which of the mtime and the mode were set after the last write, and must
 	// survive storing it, and whether an atime waits for that.
 	keep meta.Set
+	// dropsPrivilege says that somebody other than root has written to it since the last chmod on this mount.
+	dropsPrivilege bool
 }
 
 // edits is what a draft has had done to it, and by whom.
@@ -146,7 +150,7 @@ func (n *node) take(attr *meta.Attr) {
 	if n.draft == nil {
 		n.keep(&before)
 	} else if !n.saving {
-		n.later.note(&before, &n.attr)
+		n.later.note(&before, &n.attr, n.clock.now())
 	}
 }
 
@@ -178,6 +182,9 @@ func (n *node) withDraft() meta.Attr {
 	d := n.later.over(*n.draft)
 	attr.Size = uint64(d.size)
 	attr.Mtime = d.mtime
+	if d.dropsPrivilege {
+		attr.Mode = withoutPrivilege(attr.Mode)
+	}
 	if d.keep&meta.SetAtime != 0 {
 		attr.Atime = d.atime
 	}

@@ -29,11 +29,11 @@ type pause struct {
 }
 
 // mayCloseEarly reports whether the file could be opened again with the same rights.
-// A close would also release the lease that fences a save, and let a streamed file's only copy be collected.
+// A close would also release the lease that fences a save, let a streamed file's only copy be collected, and let extended attributes be destroyed.
 func (fs *filesystem) mayCloseEarly(h *handle) bool {
 	n := h.node
 	mayReopen := fs.shared || n.stored().UID == h.owner && !n.denied.Load()
-	return h.closesEarly && mayReopen && n.stored().Nlink > 0 && len(n.locks) == 0 && n.scratch.IsLocal()
+	return h.closesEarly && mayReopen && n.stored().Nlink > 0 && n.stored().Xattrs == 0 && len(n.locks) == 0 && n.scratch.IsLocal()
 }
 
 // saveAndClose sends a SetAttr as part of the handle's Close. It needs the work lock.

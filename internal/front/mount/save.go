@@ -182,6 +182,7 @@ func (fs *filesystem) point(n *node, attr *meta.Attr, content client.Content, cl
 		Op: meta.OpSetAttr, Flags: flag, Set: meta.SetContent | meta.SetMtime | d.keep, IfVersion: attr.Version, As: d.author,
 		Size: content.Size, Digest: content.Digest, Value: content.Locator, Mode: attr.Mode, Mtime: d.mtime, Atime: d.atime,
 	}
+	d.clearPrivilege(&request)
 	reply, err := save(d.handle, request)
 	// The author may not be the owner, or no longer. Only the owner may give the mode or the atime.
 	for _, denied := range []meta.Set{meta.SetMode, meta.SetAtime} {

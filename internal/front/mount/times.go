@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -12,6 +13,10 @@ import (
 // This file is about a file's times. On a local disk a write sets them, and a close changes neither. Here a draft
 // has the mtime, which reaches the cell only with its save. The cell's ctime is that of the save, and rightly so for
 // other machines, which see the change only then. This machine goes on showing the ctime of the write.
+//
+// When drafts are merged, the latest of all machines' writes and settings of the mtime decides, in whatever order they are saved.
+// If that is a setting, its time stands. If it is a write, the merge is dated with the present, so that no two versions share
+// an mtime. So each save records when its latest such event was, and a merge compares that with its own.
 
 const (
 	setsAtime = meta.SetAtime | meta.SetAtimeNow
@@ -38,9 +43,11 @@ func (t *ownTimes) mtimeOf(attr *meta.Attr) int64 {
 type laterTimes struct {
 	// changes counts those of the node's drafts, and checked is that count as of when the cell was last asked, by keepAsking.
 	changes, checked uint64
-	// set says which there are.
+	// checkedMtime is the one that the cell showed then.
+	checkedMtime int64
+	// set says which there are, and dates has the mtime.
 	set   meta.Set
-	mtime int64
+	dates contents.Dates
 	// withSave says that the mtime has changed since then too, but so have the contents. Only their history can say why.
 	withSave bool
 	// replacedMtime and replacedCtime are the file's from before that save.
@@ -49,18 +56,22 @@ type laterTimes struct {
 
 // note follows a change of the attributes that the cell shows. In doubt the draft's own change
 // counts as the later, since an earlier mtime over new contents would hide them from rsync and make.
-func (t *laterTimes) note(before, after *meta.Attr) {
+func (t *laterTimes) note(before, after *meta.Attr, now int64) {
 	if before.Size != after.Size || before.Digest != after.Digest || before.Locator != after.Locator {
 		t.set &^= meta.SetMtime // the merge will date the draft
 		t.withSave = t.checked == t.changes
 		t.replacedMtime, t.replacedCtime = before.Mtime, before.Ctime
 	} else if t.checked == t.changes && before.Mtime != after.Mtime {
-		t.set |= meta.SetMtime
-		t.mtime = after.Mtime
+		t.takeOver(contents.Dates{Mtime: after.Mtime, Decided: now, IsBound: true})
 	}
 	if t.checked == t.changes && before.Atime != after.Atime {
 		t.set |= meta.SetAtime
 	}
+}
+
+func (t *laterTimes) takeOver(dates contents.Dates) {
+	t.set |= meta.SetMtime
+	t.dates = dates
 }
 
 // supersede is for a change of the draft that gives it some times anew.
@@ -73,7 +84,7 @@ func (t *laterTimes) supersede(times meta.Set) {
 // over returns a draft with these times.
 func (t *laterTimes) over(d draft) *draft {
 	if t.set&meta.SetMtime != 0 {
-		d.mtime = t.mtime
+		d.mtime = t.dates.Mtime
 		d.keep |= meta.SetMtime
 	}
 	d.keep &^= t.set & meta.SetAtime // the cell has it already
@@ -86,25 +97,43 @@ func (n *node) draftToSave() *draft {
 	return n.later.over(*n.draft)
 }
 
-// datesOfSave leaves out the mtime if the cell may date the draft's save itself, and that will stand.
+// datesOfSave leaves out the mtime if the cell may date the draft's save itself, and that will stand. Decided is then the time that it is offered.
 func (fs *filesystem) datesOfSave(n *node) contents.Dates {
-	d := n.draftToSave()
-	if fs.maySetTimes(d.author, n) || fs.shared && d.keep&meta.SetMtime != 0 {
-		return contents.Dates{Mtime: d.mtime, Decided: d.decided}
+	n.mu.Lock()
+	d, later := *n.draft, n.later
+	n.mu.Unlock()
+	isSet := later.over(d).keep&meta.SetMtime != 0
+	mayGive := fs.maySetTimes(d.author, n) || fs.shared && isSet
+	switch {
+	case !mayGive && isSet:
+		return contents.Dates{Decided: d.decided}
+	case !mayGive:
+		return contents.Dates{Decided: d.mtime}
+	case later.set&meta.SetMtime != 0:
+		return later.dates
 	}
-	return contents.Dates{Decided: d.decided}
+	return contents.Dates{Mtime: d.mtime, Decided: d.decided, IsOfMerge: !isSet && d.mtime != d.decided}
 }
 
-// wasSetAfter reports whether a file's mtime was set after some moment, which came before its last save. That has some dates.
-func (t *laterTimes) wasSetAfter(moment int64, file *meta.Attr, saved contents.Dates) bool {
-	switch saved.Mtime {
-	case 0:
-		return !t.mayBeOfSave(moment, file, saved.Decided) // it then counts as set with the save
-	case file.Mtime:
-		return saved.Mtime != saved.Decided && saved.Decided > moment
-	default:
-		return true
+// settingAfter finds whether a file's mtime was set after some moment, which came before its last save. That has some dates.
+func (t *laterTimes) settingAfter(moment, now int64, file *meta.Attr, saved contents.Dates) (_ contents.Dates, found bool) {
+	sinceSave := contents.Dates{Mtime: file.Mtime, Decided: now, IsBound: true}
+	switch {
+	case saved.Mtime == file.Mtime && saved.Decided != 0:
+		wasThere := saved.IsBound && file.Mtime == t.checkedMtime
+		return saved, saved.IsSet() && saved.Decided > moment && !wasThere
+	case saved.Mtime == 0:
+		return sinceSave, !t.mayBeOfSave(moment, file, saved.Decided) // it then counts as set with the save
 	}
+	return sinceSave, true
+}
+
+// wasWrittenAfter reports whether a save with some dates ends with a write that came after some moment.
+func (t *laterTimes) wasWrittenAfter(moment int64, saved contents.Dates) bool {
+	if saved.Decided == 0 {
+		return t.withSave
+	}
+	return saved.Decided > moment && (saved.Mtime == 0 || !saved.IsSet())
 }
 
 // mayBeOfSave reports whether a file's mtime may come from a save that has recorded none. Written is when that save's draft was last
@@ -181,13 +210,18 @@ func (n *node) date(d *draft) {
 func (n *node) setMergedDraft(d *draft, history contents.History) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.later.withSave && d.base == contentOf(&n.attr) && n.later.wasSetAfter(d.decided, &n.attr, history.Dates) {
-		n.later.set |= meta.SetMtime
-		n.later.mtime = n.attr.Mtime
-	}
 	now := n.stamp()
-	if n.later.over(*d).keep&meta.SetMtime == 0 {
-		d.mtime, d.decided = now, now
+	setting, isSet := n.later.settingAfter(d.decided, now, &n.attr, history.Dates)
+	switch {
+	case d.base != contentOf(&n.attr): // the merge with a further save will decide
+	case isSet && n.later.withSave:
+		n.later.takeOver(setting)
+	case n.later.wasWrittenAfter(d.decided, history.Dates):
+		d.keep &^= meta.SetMtime
+		d.decided = cmp.Or(history.Dates.Decided, now)
+	}
+	if d.keep&meta.SetMtime == 0 {
+		d.mtime = now
 	}
 	n.draft = d
 }
@@ -307,6 +341,7 @@ func (n *node) applyToDraft(request *meta.Request, deferred meta.Set) {
 	}
 	if request.Set&ownersOnly != 0 || deferred&setsAtime != 0 {
 		d.author = request.As
+		d.dropsPrivilege = d.dropsPrivilege && request.Set&meta.SetMode == 0
 		d.keep |= request.Set & (meta.SetMode | meta.SetMtime)
 	}
 	n.draft = &d

@@ -151,7 +151,7 @@ func (fs *filesystem) noteFirstMode(n *node) {
 // concludeDeposit comes before the cell's handle of a released writer is closed, which lets the file settle.
 func (fs *filesystem) concludeDeposit(h *handle) error {
 	n := h.node
-	if !h.progress.hasShare() || h.hasMadeStandIn() || !fs.isDeposit(n) {
+	if !h.progress.hasShare() || h.hasMadeStandIn() && h.hasClosedWell() || !fs.isDeposit(n) {
 		return nil
 	}
 	if h.mayLoseBlank() && h.mayHaveLapsed() {

@@ -17,17 +17,28 @@ func isSupported(name string) bool {
 	return !strings.HasPrefix(name, "system.") && name != "security.capability"
 }
 
+// isOwn reports whether an attribute holds the service's settings or records. Programs that copy trees would spread and erase those.
+func isOwn(name string) bool { return strings.HasPrefix(name, meta.OwnXattrPrefix) }
+
 // isPortable reports whether a local file system would take an attribute on a file of some type. The cell takes
 // any name, but programs copy all that are listed, and fail on the others. Those can still be read and removed by name.
 func isPortable(name string, on meta.Type) bool {
 	namespace, rest, _ := strings.Cut(name, ".")
-	if rest == "" || !isSupported(name) {
+	if rest == "" || !isSupported(name) || isOwn(name) {
 		return false
 	}
 	if namespace == "user" {
 		return on == meta.TypeFile || on == meta.TypeDirectory
 	}
 	return namespace == "trusted" || namespace == "security"
+}
+
+func (fs *filesystem) askAboutXattr(header *fuse.InHeader, request meta.Request) (*meta.Reply, error) {
+	reply, err := fs.ask(header, request)
+	if errors.Is(err, meta.NotFound) {
+		return fs.answerXattrHere(fs.nodes.get(header.NodeId), request, err)
+	}
+	return reply, err
 }
 
 // fit copies a value into the caller's buffer, or says how large that must be.
@@ -42,7 +53,7 @@ func (fs *filesystem) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name st
 	if !isSupported(name) {
 		return 0, fuse.ENOTSUP
 	}
-	reply, err := fs.ask(header, meta.Request{Op: meta.OpGetXattr, Name: name})
+	reply, err := fs.askAboutXattr(header, meta.Request{Op: meta.OpGetXattr, Name: name})
 	if errors.Is(err, meta.AccessDenied) && strings.HasPrefix(name, "security.") {
 		reply, err = fs.readLabel(header, name)
 	}
@@ -77,7 +88,7 @@ func (fs *filesystem) hadNoXattrs(header *fuse.InHeader, failure error) bool {
 }
 
 func (fs *filesystem) ListXAttr(_ <-chan struct{}, header *fuse.InHeader, buffer []byte) (uint32, fuse.Status) {
-	reply, err := fs.ask(header, meta.Request{Op: meta.OpListXattr})
+	reply, err := fs.askAboutXattr(header, meta.Request{Op: meta.OpListXattr})
 	if fs.hadNoXattrs(header, err) {
 		return 0, fuse.OK
 	}
@@ -116,9 +127,9 @@ func (fs *filesystem) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader, name
 }
 
 func (fs *filesystem) changeXattr(header *fuse.InHeader, request meta.Request) fuse.Status {
-	if !isSupported(request.Name) {
+	if !isSupported(request.Name) || isOwn(request.Name) {
 		return fuse.ENOTSUP
 	}
-	_, err := fs.ask(header, request)
+	_, err := fs.askAboutXattr(header, request)
 	return fs.status(staleIfGone(err))
 }

@@ -31,3 +31,19 @@ func TestOnlyXattrsThatCanBeCopiedOutAreListed(t *testing.T) {
 	r.ok(unix.Removexattr(m.path("f"), "checksum"))
 	r.want(unix.Setxattr(m.path("f"), "checksum", nil, 0), syscall.ENOTSUP)
 }
+
+func TestTheServicesOwnXattrsAreNeitherListedNorChanged(t *testing.T) {
+	r := newRig(t)
+	m := r.mount()
+	const name = meta.OwnXattrPrefix + "verify.a"
+	must(r.session.Do(t.Context(), &meta.Request{Op: meta.OpSetXattr, Path: "/", Name: name, Value: "damaged"}))
+	buffer := make([]byte, 1000)
+	if listed := buffer[:must(unix.Listxattr(m.dir, buffer))]; len(listed) > 0 {
+		t.Errorf("the root lists %q", listed)
+	}
+	r.want(unix.Setxattr(m.dir, name, []byte("clean"), 0), syscall.ENOTSUP)
+	r.want(unix.Removexattr(m.dir, name), syscall.ENOTSUP)
+	if got := string(buffer[:must(unix.Getxattr(m.dir, name, buffer))]); got != "damaged" {
+		t.Errorf("the record is now %q", got)
+	}
+}

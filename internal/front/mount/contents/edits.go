@@ -71,6 +71,9 @@ func (e *Edits) Doubt(content client.Content) {
 	e.doubted = append(e.doubted, content)
 }
 
+// IsInDoubt reports whether some of the draft's changes may be in the file, though no save has succeeded.
+func (e *Edits) IsInDoubt() bool { return len(e.doubted) > 0 }
+
 // Recognize takes the file's present contents as the base if they are an earlier state of this draft.
 func (e *Edits) Recognize(present client.Content) {
 	if slices.Contains(e.doubted, present) {

@@ -34,14 +34,6 @@ type History struct {
 	Dates Dates
 }
 
-// Dates say how a save came by its mtime. Each is 0 if it is not known.
-type Dates struct {
-	// Mtime is the one that it gave the file.
-	Mtime int64
-	// Decided is when its draft was last written or merged, or had its mtime set.
-	Decided int64
-}
-
 // savedWrite is some bytes, and the last save that wrote them.
 type savedWrite struct {
 	Extent
@@ -228,7 +220,7 @@ func (h History) encode() (stored []byte) {
 		numbers = append(numbers, uint64(w.Start-end), uint64(w.End-w.Start), w.save)
 		end = w.End
 	}
-	numbers = append(numbers, uint64(h.Dates.Mtime), uint64(h.Dates.Decided))
+	numbers = append(numbers, h.Dates.encode()...)
 	for _, number := range numbers {
 		stored = binary.AppendUvarint(stored, number)
 	}
@@ -252,7 +244,7 @@ func decodeHistory(stored []byte) (h History, ok bool) {
 	var dates [2]uint64
 	inTriples := len(numbers) - len(numbers)%3
 	copy(dates[:], numbers[inTriples:])
-	h.Dates = Dates{Mtime: int64(dates[0]), Decided: int64(dates[1])}
+	h.Dates = decodeDates(dates)
 	var end int64
 	for triple := range slices.Chunk(numbers[3:inTriples], 3) {
 		start := end + int64(triple[0])
