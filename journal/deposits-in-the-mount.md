@@ -47,9 +47,26 @@ That let the extra session go, by which a failed blank deposit was closed. Rules
 Wrong guess: that this kept all of [SM3](bugs/SM3-a-deposit-of-two-mounts.md)'s fix. Its test passed by a race: the second mount had synced, and its later `close` undid the first's mark. Rules 7 cannot say that another has the file open.
 So there an `fsync` of a file that the writer has neither made nor emptied leaves it unmarked, as in 0.6.0, and the `close` says nothing more.
 
+## Any sign of failure leaves a part
+
+A third round of testing locked wrong bytes again ([CLI1](bugs/CLI1-a-resumed-deposit-locked-a-mixture.md), [CLI5](bugs/CLI5-a-killed-openers-mapping-was-locked.md)). Each case was a sign that something later had wiped out.
+A part can be finished and a locked file cannot be mended, so `progress.go` now keeps every death until the file is emptied or another writer repeats it. This replaces what the sections above say of a later write, and of the first table's second option.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Whose death counts? | The opener's and the last writer's, until somebody writes on | It locked the output of `{ a; b; c; }` with a gap where `b` was killed. |
+| | Also that of any writer, of any process that has the file mapped, and of any closer while a mapping has new pages | Chosen. |
+| Is a close the last? | Wait for the release | A mount that dies just after a successful last close would leave a part. |
+| | Look through all of `/proc` | Its cost grows with the machine, at each close. |
+| | Look at the opener, the writers, the closer, and their descendants since the open | Chosen. A close that finds a descriptor there says nothing, and the last one or the release does. |
+| Who has inherited a mapping? | Read each child's mappings when pages come | A writer may have its memory locked until they are taken. |
+| | Watch each child that has run no other program, and drop it at a close that finds no mapping | Chosen. |
+
+Each close of a deposit now reads those processes' descriptors and children in `/proc`, which was not timed. And some whole files stay parts: one whose mapping is shared with workers that a signal ends, as Python's `Pool` does when its block is left, and one whose writer was killed before another wrote on.
+
 ## What no program can tell
 
-- Linux sends the same request for every `close`, and names the last only after it has returned. A mount that dies or is cut off within half a second of the close of a copied descriptor leaves what that saved to be locked. Waiting for the release instead would unlock whole files in the same window.
+- Linux sends the same request for every `close`, and names the last only after it has returned. If the other descriptor is out of sight, a mount that dies or is cut off within half a second of the close of a copy leaves what that saved to be locked. Waiting for the release instead would unlock whole files in the same window.
 - A program that gives up and closes its file normally, as Python does at Ctrl-C, makes the same calls as one that has finished.
 - A writer that `/proc` hides cannot be seen to die.
 

@@ -34,3 +34,10 @@ The known tests `TestAVaultLocksNoPartWhoseMountIsCutOffAfterItsSave` and `TestA
 [A deposit is now a part until a close says that it is whole](../deposits-in-the-mount.md). That took the first and the third of those options, and rules 8 for the empty file. The entry has what remains.
 
 Tests: `TestAVaultLocksNoPartWhoseMountIsCutOffAfterItsSave`, `TestABlankDepositSettlesIfItsMountDiesBeforeTheRelease` and `TestAVaultLocksNothingThatAKilledWriterLeaves`.
+
+## The second fix
+
+[Any sign of failure leaves a part](../deposits-in-the-mount.md#any-sign-of-failure-leaves-a-part). That ends the killed child's mapping, and the half second wherever the mount can see the other descriptor.
+
+Tests: `TestAVaultLocksNoPartWhoseMountDiesJustAfterTheCloseOfACopy`, and more cases of `TestAVaultLocksNothingThatAKilledWriterLeaves`.
+The known test of what remains is `TestAVaultLocksNoPartOfAnUnseenWriterWhoseMountDiesJustAfterTheCloseOfACopy`.

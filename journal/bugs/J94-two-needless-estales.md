@@ -27,3 +27,7 @@ The second is open, and no fix was tried. Reads and writes work, and nothing is 
 ## Test
 
 `TestCreatingLosesTwoRacesInAStickyDirectory` fails without the fix. The known test is `TestAFileThatIsRemovedDuringItsPauseTakesLocksAndAttributes`.
+
+## The later fix
+
+The mount now keeps such a file's locks and attributes itself ([CLI4](CLI4-an-open-beside-a-removal.md)), and the known test is an ordinary one.

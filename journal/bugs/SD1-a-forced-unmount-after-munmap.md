@@ -77,3 +77,20 @@ Test: `TestADoubtfulSaveAtAnUnmountLosesNoSavedContents`.
 
 The file itself may still show the half-written pages. A writer that catches `SIGBUS` and unmaps sends the same requests, and shows the same in `/proc`, as one that has finished. So does an unseen writer at an unmount that Linux does not announce.
 Any rule gives both the same answer, which is wrong for one. All that a mount can do is keep both versions and say so.
+
+## The last fix
+
+A review of the known issues saw that the two versions were kept the wrong way round: the confirmed one went to `$TMPDIR`, which a reboot may empty.
+Now the file stays as it is, and the doubtful version goes to the user's state folder, synced. The mount no longer guesses who has died, so the count of heirs is gone.
+
+| The unmount | Mapped writes that no release has followed |
+|---|---|
+| is announced by Linux | are saved. |
+| is known to be forced, or is the mount's own while it is busy | go aside. |
+| may be either | go aside, unless the file is outside a vault and has no saved byte. |
+
+That costs a finished mapping its save if a forced or unannounced unmount follows before the release. The mount then exits with an error that names the copy. Before its own unmount it waits up to half a second for such releases.
+
+Wrong guess: that it was enough not to release the handle. The release of a lock on another file saves what was mapped under it, so the draft is dropped once it is copied.
+
+Tests: `TestAForcedUnmountSetsAsideWhatWasMapped`, `TestALazyForcedUnmountWithoutADiskSavesNoPart` and `TestAnUnannouncedUnmountFinishesWhatItCannotSpoil`.

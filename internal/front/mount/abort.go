@@ -94,10 +94,8 @@ func (fs *filesystem) hadFinished(h *handle, how unmounting) bool {
 // leaveUnfinished saves nothing more for some writers, lets no vault lock their files, and returns the error that says so.
 func (m *Mount) leaveUnfinished(open []*handle) error {
 	err := m.errStillInUse()
-	isAside := map[*node]bool{}
 	for _, h := range open {
-		if h.unreported.Load() && !isAside[h.node] {
-			isAside[h.node] = true
+		if h.unreported.Load() {
 			err = errors.Join(err, m.fs.setAside(h))
 		}
 	}

@@ -18,6 +18,8 @@ import (
 // maxAsideNameBytes bounds how much of a file's name its copy has.
 const maxAsideNameBytes = 100
 
+var errCutOff = errors.New("the unmount may have cut off a mapping's writer")
+
 // asideFolders returns some that outlast a reboot, the best first.
 func asideFolders() (folders []string) {
 	state := os.Getenv("XDG_STATE_HOME")
@@ -31,7 +33,7 @@ func asideFolders() (folders []string) {
 	return append(folders, "/var/tmp")
 }
 
-// setAside copies out the draft of a handle's file, and returns an error that says where to. It takes the work lock.
+// setAside copies out the draft of a handle's file, drops it, and returns an error that says where to. It takes the work lock.
 func (fs *filesystem) setAside(h *handle) error {
 	n, name := h.node, h.place.name
 	n.work.Lock()
@@ -39,7 +41,8 @@ func (fs *filesystem) setAside(h *handle) error {
 	if n.draft == nil {
 		return nil
 	}
-	what := fmt.Sprintf("%q (inode %d) keeps its saved contents, since the unmount may have cut off a mapping's writer", name, n.inode)
+	defer fs.abandon(n, errCutOff) // or else the release of a lock on another file could save it
+	what := fmt.Sprintf("%q (inode %d) keeps its saved contents, since %v", name, n.inode, errCutOff)
 	pattern := fmt.Sprintf("ledgerline-unsaved-%d-%s-*", n.inode, name[:min(len(name), maxAsideNameBytes)])
 	var failures error
 	for _, folder := range asideFolders() {

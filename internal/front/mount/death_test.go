@@ -106,6 +106,7 @@ func TestAVaultLocksNothingThatAKilledWriterLeaves(t *testing.T) {
 		{"child('kill -9 $$'); os.close(f)", "half"},
 		{"child('printf more; kill -9 $$'); os.ftruncate(f, 0); os.pwrite(f, b'anew', 0)", "anew"},
 		{"leave_heir(); link()", "HALF"},
+		{"link(); in_child(lambda: os.execlp('true', 'true'))", "HALF"},
 		{"link(mmap.PROT_READ)", "HALF"},
 		{"pages = link(); in_child(lambda: ctypes.memmove(pages, b'ha', 2))", "haLF"},
 		{"libc.msync(link(), 4, 4); child = subprocess.run(['sh', '-c', 'kill -9 $$'])", "HALF"},

@@ -101,3 +101,12 @@ func TestAForcedUnmountSavesAndLocksNoOpenFile(t *testing.T) {
 		r.expectUnlocked("v/half", "v/empty")
 	}
 }
+
+func TestTheLibrarysOwnFileIsNotShown(t *testing.T) {
+	r := newRig(t)
+	m := r.mount()
+	r.want(os.Link(m.path(pollName), m.path("link")), syscall.EINVAL)
+	r.want(m.write(pollName, "text"), syscall.EINVAL)
+	r.ok(os.Mkdir(m.path("d"), 0o755))
+	r.ok(m.write("d/"+pollName, "text"))
+}

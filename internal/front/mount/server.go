@@ -33,6 +33,9 @@ const (
 	notifyInvalidate = 2
 )
 
+// headerBytes is the size of a request's header.
+const headerBytes = 40
+
 // frameBytes holds any request or reply.
 const frameBytes = maxTransferBytes + 8<<10
 
@@ -72,6 +75,8 @@ type server struct {
 	awaitsDestroy atomic.Bool
 	// heardDestroy says that it has, which alone shows that an unmount was not forced.
 	heardDestroy atomic.Bool
+	// hasPolled says that WaitMount is done with pollName.
+	hasPolled atomic.Bool
 }
 
 // newServer mounts by attach, which returns the device, and answers the kernel's first request.
@@ -159,6 +164,8 @@ func (s *server) answer(request []byte) {
 	var status fuse.Status
 	if opcodeOf(request) == opSyncfs {
 		status = s.fs.status(s.fs.syncAll())
+	} else if s.hasPolled.Load() && looksUpPollName(request) {
+		status = fuse.EINVAL
 	} else {
 		frame := frames.Get().(*[frameBytes]byte)
 		defer frames.Put(frame)
@@ -172,6 +179,14 @@ func (s *server) answer(request []byte) {
 		}
 	}
 	s.send(-int32(status), binary.NativeEndian.Uint64(request[8:]), nil)
+}
+
+// pollName is a name in the root for which the library answers itself, with a file that takes every change and keeps none.
+const pollName = ".go-fuse-epoll-hack"
+
+func looksUpPollName(request []byte) bool {
+	isInRoot := binary.NativeEndian.Uint64(request[16:]) == fuse.FUSE_ROOT_ID
+	return opcodeOf(request) == opLookup && isInRoot && string(request[headerBytes:]) == pollName+"\x00"
 }
 
 // send writes a reply, or with the number 0 a notification.
@@ -206,7 +221,8 @@ func (s *server) InodeNotify(id uint64, offset, length int64) fuse.Status {
 // WaitMount has the kernel learn that files cannot be polled, as fuse.Server does and by
 // its file for that. Go could not answer the first such request if this process had caused it.
 func (s *server) WaitMount() error {
-	fd, err := unix.Open(filepath.Join(s.fs.dir, ".go-fuse-epoll-hack"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	defer s.hasPolled.Store(true)
+	fd, err := unix.Open(filepath.Join(s.fs.dir, pollName), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if errors.Is(err, unix.EACCES) || errors.Is(err, unix.EPERM) {
 		return nil // then this process opens no file here
 	} else if err != nil {
