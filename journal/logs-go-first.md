@@ -15,7 +15,7 @@
 **The choice** is the last. A shared turn is a millisecond better, but needs memory or a lock that sandboxed executors share, and a rule for one that hangs or lies while it holds that. With a pace in each process, a liar can do only what it always could: write a lot.
 The pace needs no setting for a device, since it compares each piece with the quickest of late. A store under pressure rests less, and one that blocks its host not at all.
 
-Kept checkpoints are written in pieces too, but do not rest, since certificates and standbys wait for them. `osdisk` tells them by their size, so no interface of the core changed.
+Kept checkpoints are written in pieces too, but do not rest, since certificates and standbys wait for them. `osdisk` first told them by their size, which [paced the logs too](bugs/DSK7-slow-writes-stopped-the-logs.md).
 
 The same trial with the logs opened for direct writes gave 1.2; 2.6 and 2.7. That is too little to change how logs fail. A log whose cache has small pages took 0.1 ms more for a sync, and no less processor time.
 

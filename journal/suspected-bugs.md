@@ -31,7 +31,7 @@ Those on the client and the gateway have [their own file](bugs/leads-on-the-clie
   With several cells, each upload that is set aside outside the first cell leaves a forward there, and needs that cell.
 - **Mount.** A link, rename and unlink in the root once stalled for over 5 s on a busy machine. On an emulated Linux 6.1, at a load of 500, `TestMappingsOnTwoMountsShareAPageUnderLocksOnRanges` once hung for nine minutes. Its locks were not tried across an `admit` that loses writes.
 - **Vaults.** A client whose clock is fast by the settling time may delay settling at each `put`. `undelete` of a directory may bring back a broken part, and lock it. `put` may not seal a broken deposit that a directory's hold has frozen. `tar x` into a vault failed once at a load of 490, and never in 160 repeats.
-- **Commands.** `status` leaves out the trash of a cell that is slow. A data disk that was out of inodes raised no alarm. `get` was seen to exit 1 beside jobs that remove files. `cert revoke` was seen to fail during a rolling upgrade.
+- **Commands.** `status` leaves out the trash of a cell that is slow. `get` was seen to exit 1 beside jobs that remove files. `cert revoke` was seen to fail during a rolling upgrade.
 - **Recovery.** A moved executor's old folder was seen under its plain name, beside the present one. A rolling upgrade under load with no standby left three spans of unchecked rounds. One run of the outside check with power cuts, on an overloaded machine, had six violations of feeds; they fit K30e, but no control was run.
 - **Executors.** One whose engine hides a bad sector behind a panic, [only after 5 s](bugs/a-sector-that-is-met-late.md), would not be rebuilt. One that was cut off for over 10 s may call itself stranded if the first peers that it reaches were rebuilt meanwhile. Several on one machine may count on the same free room for a second store. A follower whose disk hangs may gather snapshots without bound.
 - **Leases.** A session that is older than the rounds which an `admit` loses is not told of a lease that was granted in them, until it renews. A lease can be lost by a client that needs over 1 s beyond its term to reconnect, or by a gRPC program that floods the connection by which it renews. With every disk taking 0.45 s to flush, a session of 3 s that was kept alive ended in one run of two.

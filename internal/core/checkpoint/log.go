@@ -47,7 +47,7 @@ const (
 func openCheckpointLog(fs disk.FS) (s *checkpointLog, err error) {
 	s = &checkpointLog{changes: map[uint64]wal.Location{}, unclaimed: map[uint64]*wire.Certificate{}, lowestRead: math.MaxUint64}
 	err = s.index(func(visit func(wal.Location, []byte) error) (err error) {
-		s.log, err = wal.OpenRecent(fs, logDir, recentSegments, visit)
+		s.log, err = wal.OpenRecent(disk.Paced{FS: fs}, logDir, recentSegments, visit)
 		return err
 	})
 	for err == nil && len(s.unclaimed) == 0 && s.log.Unread() > 0 {
@@ -113,6 +113,35 @@ func Read(fs disk.FS, visit func(number uint64, certificate *wire.Certificate, c
 		}
 		return visit(number, certificate, changes)
 	})
+}
+
+// Bounds on what LastCertificates takes from a liar's folder.
+const (
+	maxSalvagedBytes    = 8 << 30
+	maxCertificateBytes = 64 << 10
+)
+
+// LastCertificates returns the last few that an executor's folder holds, of those that can be read. It reads only the end of
+// the log. The error says why some of that could not be read.
+func LastCertificates(fs disk.FS, count int) (last []*wire.Certificate, err error) {
+	var ofSegment []*wire.Certificate
+	take := func() {
+		last, ofSegment = append(ofSegment[max(len(ofSegment)+len(last)-count, 0):], last...), nil
+	}
+	err = wal.Salvage(fs, logDir, maxSalvagedBytes, func(r []byte) {
+		if len(r) == 0 || len(r) > maxCertificateBytes {
+			return
+		}
+		_, c, _, _ := parseLogged(r) // what is no certificate proves nothing
+		if c != nil {
+			ofSegment = append(ofSegment[max(len(ofSegment)+1-count, 0):], c)
+		}
+	}, func() bool {
+		take()
+		return len(last) < count
+	})
+	take()
+	return last, err
 }
 
 func parseLogged(r []byte) (number uint64, certificate *wire.Certificate, changes record.Batch, err error) {

@@ -39,6 +39,20 @@ type File interface {
 	Sync() error
 	// CheckName fails if the file has been deleted, so that no restart would find it.
 	CheckName() error
+	// Pace has the file's large writes stay out of the way of other files' syncs. It is never for a file that a client's answer waits for.
+	Pace()
+}
+
+// Paced is a folder whose files are all paced.
+type Paced struct{ FS }
+
+// Open implements FS.
+func (p Paced) Open(name string) (File, error) {
+	f, err := p.FS.Open(name)
+	if err == nil {
+		f.Pace()
+	}
+	return f, err
 }
 
 // ReadFile returns a file's contents, which are empty if it did not exist.

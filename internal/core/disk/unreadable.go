@@ -12,3 +12,8 @@ const uncleanErrno = syscall.Errno(117)
 func IsUnreadable(err error) bool {
 	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, uncleanErrno)
 }
+
+// IsShortage reports whether a call failed for want of descriptors or memory, which says nothing of the file.
+func IsShortage(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+}

@@ -2,29 +2,25 @@ package executor
 
 import (
 	"cmp"
+	"errors"
 	"slices"
-
-	"google.golang.org/protobuf/proto"
 
 	"ledgerline/internal/core/checkpoint"
 	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/node"
-	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/wire"
 )
 
-// A liar's folder can cost only so much memory, and so many checks of signatures.
-const (
-	maxCertificatesTried = 64
-	maxCertificateBytes  = 64 << 10
-)
+// maxCertificatesTried bounds the checks of signatures that a liar's folder can cost.
+const maxCertificatesTried = 64
 
 // NewestProven returns the newest certificate in an executor's folder that a monitor has
 // signed, or nil. A leader signs only what two variants have attested, so a liar cannot invent one.
 // Identify returns the node of the cell that a key's certificate names, if the authority vouches for it.
-func NewestProven(fs disk.FS, identify func([]byte) (*node.Peer, error)) *wire.Certificate {
-	// What cannot be read proves nothing.
-	kept, _ := ReadKeptState(fs)
+//
+// The error says why a part could not be read, which may hold a newer one. A liar can cause some errors at will.
+func NewestProven(fs disk.FS, identify func([]byte) (*node.Peer, error)) (*wire.Certificate, error) {
+	kept, keptErr := ReadKeptState(fs)
 	var keys []node.Key
 	for _, certificate := range kept.GetMonitors()[:min(len(kept.GetMonitors()), maxMonitorKeys)] {
 		signer, err := identify(certificate)
@@ -32,19 +28,14 @@ func NewestProven(fs disk.FS, identify func([]byte) (*node.Peer, error)) *wire.C
 			keys = append(keys, signer.Key)
 		}
 	}
-	var last []*wire.Certificate
-	_ = checkpoint.Read(fs, func(_ uint64, c *wire.Certificate, _ record.Batch) error {
-		if c != nil && proto.Size(c) <= maxCertificateBytes {
-			last = append(last[max(len(last)+1-maxCertificatesTried, 0):], c)
-		}
-		return nil
-	})
+	last, logErr := checkpoint.LastCertificates(fs, maxCertificatesTried)
+	err := errors.Join(keptErr, logErr)
 	slices.SortFunc(last, func(a, b *wire.Certificate) int { return cmp.Compare(b.Number, a.Number) })
 	for _, c := range last {
 		signed := c.Signed()
 		if slices.ContainsFunc(keys, func(key node.Key) bool { return key.Verify(signed, c.Signature) }) {
-			return c
+			return c, err
 		}
 	}
-	return nil
+	return nil, err
 }

@@ -29,7 +29,7 @@ func TestALiarsStateFileCostsItsReaderLittleMemory(t *testing.T) {
 		}
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		NewestProven(osdisk.Dir(dir), func([]byte) (*node.Peer, error) { return nil, errors.New("unknown") })
+		_, _ = NewestProven(osdisk.Dir(dir), func([]byte) (*node.Peer, error) { return nil, errors.New("unknown") })
 		runtime.ReadMemStats(&after)
 		if taken := after.TotalAlloc - before.TotalAlloc; taken > allowedBytes {
 			t.Errorf("%s took %d MB", name, taken>>20)

@@ -32,6 +32,8 @@ const (
 	jitterSyncs = 3
 	// A monitor whose disk is slow leaves a faster one deferenceSyncs to ask for its vote.
 	deferenceSyncs = 3
+	// hungTicks is the age of a write from which a follower drops entries and snapshots, as if they were lost. They would pile up without end.
+	hungTicks = 5 * node.Second
 	// shrinkTicks is the time between the steps in which the log's surplus files go.
 	shrinkTicks = node.Tenth / 2
 )
@@ -221,6 +223,9 @@ func (r *replica) receive(from rejoin.ID, data []byte) {
 			return
 		}
 		r.resetTimers()
+		if message.GetType() != raftpb.MsgHeartbeat && r.savingFor >= hungTicks {
+			return
+		}
 	case raftpb.MsgVoteResp:
 		if !message.GetReject() && r.counts(from) {
 			r.electedIn[from] = message.GetTerm()

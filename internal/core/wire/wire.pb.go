@@ -7557,6 +7557,10 @@ type Process struct {
 	SetAside string `protobuf:"bytes,70,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	// Why a decommissioned executor is not being rebuilt.
 	Waiting string `protobuf:"bytes,71,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	// Its warden has found a sector in this incarnation's folder that cannot be read, on a disk that otherwise works.
+	BadSector bool `protobuf:"varint,1740,opt,name=bad_sector,json=badSector,proto3" json:"bad_sector,omitempty"`
+	// The folder with what could not be deleted of an earlier incarnation's store.
+	Undeletable string `protobuf:"bytes,1741,opt,name=undeletable,proto3" json:"undeletable,omitempty"`
 	// The release of the program that it last started with.
 	Release string `protobuf:"bytes,80,opt,name=release,proto3" json:"release,omitempty"`
 	// The newest rules that both its running program, if any, and its installed one have. 0 is none.
@@ -7723,6 +7727,20 @@ func (x *Process) GetSetAside() string {
 func (x *Process) GetWaiting() string {
 	if x != nil {
 		return x.Waiting
+	}
+	return ""
+}
+
+func (x *Process) GetBadSector() bool {
+	if x != nil {
+		return x.BadSector
+	}
+	return false
+}
+
+func (x *Process) GetUndeletable() string {
+	if x != nil {
+		return x.Undeletable
 	}
 	return ""
 }
@@ -9617,7 +9635,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x06millis\x18\x03 \x01(\x04R\x06millis\"H\n" +
 	"\x05Reach\x12\x1c\n" +
 	"\tcertified\x18\x01 \x01(\x04R\tcertified\x12!\n" +
-	"\frecovered_at\x18\x02 \x01(\x04R\vrecoveredAt\"\xa0\x06\n" +
+	"\frecovered_at\x18\x02 \x01(\x04R\vrecoveredAt\"\xe3\x06\n" +
 	"\aProcess\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12\x10\n" +
@@ -9639,7 +9657,10 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"key_series\x18\x14 \x01(\x04R\tkeySeries\x12#\n" +
 	"\roldest_series\x18\x15 \x01(\x04R\foldestSeries\x12\x1b\n" +
 	"\tset_aside\x18F \x01(\tR\bsetAside\x12\x18\n" +
-	"\awaiting\x18G \x01(\tR\awaiting\x12\x18\n" +
+	"\awaiting\x18G \x01(\tR\awaiting\x12\x1e\n" +
+	"\n" +
+	"bad_sector\x18\xcc\r \x01(\bR\tbadSector\x12!\n" +
+	"\vundeletable\x18\xcd\r \x01(\tR\vundeletable\x12\x18\n" +
 	"\arelease\x18P \x01(\tR\arelease\x12!\n" +
 	"\fnewest_rules\x18Q \x01(\rR\vnewestRules\x12\x1d\n" +
 	"\n" +

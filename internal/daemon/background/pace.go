@@ -31,3 +31,20 @@ func (p *pace) restAfter(took time.Duration, isWholePiece bool) time.Duration {
 	}
 	return min(max(took-2*p.quickest-slack, 0)*restFactor, longestRest)
 }
+
+// One piece at a time is 5 MB a second on a device that takes 50 ms for any write, however much it could take at once.
+const (
+	// slowAnswer is longer than a fast device takes for all that nine pressed stores may have in flight.
+	slowAnswer   = 20 * time.Millisecond
+	maxDoublings = 3
+	// pressed is the pressure from which a store needs more than it is getting.
+	pressed = 0.5
+)
+
+// doublingsAfter returns how many times to double the next piece.
+func doublingsAfter(last int32, took time.Duration, pressure float64) int32 {
+	if took >= slowAnswer && pressure >= pressed {
+		return min(last+1, maxDoublings)
+	}
+	return max(last-1, 0)
+}

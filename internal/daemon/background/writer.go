@@ -2,6 +2,7 @@
 package background
 
 import (
+	"errors"
 	"math"
 	"os"
 	"sync"
@@ -18,10 +19,13 @@ const (
 	writeAndWait = unix.SYNC_FILE_RANGE_WAIT_BEFORE | unix.SYNC_FILE_RANGE_WRITE | unix.SYNC_FILE_RANGE_WAIT_AFTER
 )
 
-// Writer is a variant.Writer. It has one piece in flight at most.
+// Writer is a variant.Writer. It has one piece in flight, or a few if it is pressed and the device is slow to answer.
 type Writer struct {
 	// pressure holds the bits of a float64.
 	pressure atomic.Uint64
+
+	// doublings says how many pieces go to the device at once.
+	doublings atomic.Int32
 
 	// turn guards the rest.
 	turn    sync.Mutex
@@ -36,7 +40,7 @@ func Alone() *Writer { return new(Writer) }
 // WriteAt implements variant.Writer.
 func (w *Writer) WriteAt(f variant.Writable, data []byte, offset int64) error {
 	for len(data) > 0 {
-		piece := data[:min(int64(len(data)), pieceBytes-offset%pieceBytes)]
+		piece := data[:min(int64(len(data)), pieceBytes<<w.doublings.Load()-offset%pieceBytes)]
 		_, err := f.WriteAt(piece, offset)
 		if err != nil {
 			return err
@@ -52,8 +56,13 @@ func (w *Writer) WriteAt(f variant.Writable, data []byte, offset int64) error {
 }
 
 // writeOut must not lose a failure, which Linux reports once, and so not again to the sync.
+// Where the system lacks the call or forbids it, nothing is paced, and the sync does all the work.
 func writeOut(f variant.Writable, offset int64, bytes int) error {
-	return os.NewSyscallError("sync_file_range", unix.SyncFileRange(int(f.Fd()), offset, int64(bytes), writeAndWait))
+	err := unix.SyncFileRange(int(f.Fd()), offset, int64(bytes), writeAndWait)
+	if errors.Is(err, errors.ErrUnsupported) || err == unix.EPERM {
+		return nil
+	}
+	return os.NewSyscallError("sync_file_range", err)
 }
 
 // InTurn implements variant.Writer.
@@ -68,6 +77,7 @@ func (w *Writer) inTurn(isWholePiece bool, work func() error) error {
 	err := work()
 	w.endedAt = time.Now()
 	w.rest = w.pace.restAfter(w.endedAt.Sub(began), isWholePiece)
+	w.doublings.Store(doublingsAfter(w.doublings.Load(), w.endedAt.Sub(began), 1-ease))
 	return err
 }
 

@@ -8,6 +8,10 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
+
+	"ledgerline/internal/lab/nosyscall"
 )
 
 // noted is a file that remembers its longest write.
@@ -65,6 +69,36 @@ func TestNineBusyStoresKeepTheQueueShortAndTheDeviceBusy(t *testing.T) {
 		busy := float64(pieces*service) / float64(freeAt-began)
 		if mean := waited / pieces; mean > 4*service+2*slack || busy < 0.7 {
 			t.Errorf("with %v for a piece, one took %v, and the device was busy for %.2f of the time", service, mean, busy)
+		}
+	}
+}
+
+func TestOnlyAPressedStoreOnASlowDeviceHasMorePiecesInFlight(t *testing.T) {
+	for _, c := range []struct {
+		took     time.Duration
+		pressure float64
+		want     int32
+	}{{50 * time.Millisecond, 1, maxDoublings}, {50 * time.Millisecond, 0, 0}, {4 * time.Millisecond, 1, 0}} {
+		doublings := int32(1)
+		for range 10 {
+			doublings = doublingsAfter(doublings, c.took, c.pressure)
+		}
+		if doublings != c.want {
+			t.Errorf("with %v for a write and a pressure of %v, it has %d in flight", c.took, c.pressure, 1<<doublings)
+		}
+	}
+}
+
+func TestAWriteNeedsNoSyncFileRange(t *testing.T) {
+	file, err := os.Create(filepath.Join(t.TempDir(), "f"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	for _, refusal := range []unix.Errno{unix.ENOSYS, unix.EPERM} {
+		err = nosyscall.Run(unix.SYS_SYNC_FILE_RANGE, refusal, func() error { return Alone().WriteAt(file, make([]byte, 2*pieceBytes), 0) })
+		if err != nil {
+			t.Errorf("where the call gives %q, a write gives %v", refusal, err)
 		}
 	}
 }

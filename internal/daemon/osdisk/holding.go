@@ -15,7 +15,7 @@ func (Holding) HoldsRoom() bool { return true }
 // HoldsRoom implements FS.
 func (Dir) HoldsRoom() bool { return false }
 
-func (f osFile) Allocate(size int64) error {
+func (f *osFile) Allocate(size int64) error {
 	for {
 		err := unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, size)
 		if err != unix.EINTR {

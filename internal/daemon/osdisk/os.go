@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"ledgerline/internal/core/disk"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/daemon/background"
 )
 
@@ -33,7 +34,7 @@ func (d Dir) Open(name string) (disk.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return osFile{f}, nil
+	return &osFile{File: f}, nil
 }
 
 func (d Dir) create(path string) (*os.File, error) {
@@ -125,26 +126,34 @@ func syncParent(path string) error {
 	return errors.Join(parent.Sync(), parent.Close())
 }
 
-type osFile struct{ *os.File }
+type osFile struct {
+	*os.File
+	// pacer is nil unless the file is paced.
+	pacer variant.Writer
+}
 
-// bulkBytes is more than a log writes at once while it keeps up with clients.
+// bulkBytes is the largest write that does no harm in one piece.
 const bulkBytes = 768 << 10
 
-// WriteAt gives the device a bulk, such as a checkpoint, a piece at a time. The syncs of other logs would wait behind all of it.
-func (f osFile) WriteAt(data []byte, offset int64) (int, error) {
-	if len(data) <= bulkBytes {
+// Pace leaves no rest between the pieces, since certificates and standbys wait for kept checkpoints.
+func (f *osFile) Pace() {
+	f.pacer = background.Alone()
+	f.pacer.Press(1)
+}
+
+// WriteAt gives the device a paced file's bulk a piece at a time. The syncs of the logs would wait behind all of it.
+func (f *osFile) WriteAt(data []byte, offset int64) (int, error) {
+	if f.pacer == nil || len(data) <= bulkBytes {
 		return f.File.WriteAt(data, offset)
 	}
-	w := background.Alone()
-	w.Press(1)
-	err := w.WriteAt(f.File, data, offset)
+	err := f.pacer.WriteAt(f.File, data, offset)
 	if err != nil {
 		return 0, err
 	}
 	return len(data), nil
 }
 
-func (f osFile) Size() (int64, error) {
+func (f *osFile) Size() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {
 		return 0, err
@@ -154,7 +163,7 @@ func (f osFile) Size() (int64, error) {
 
 // Sync skips the timestamps, so that overwriting a file does not wait for the
 // file system's journal. It fails for a file that has lost its name, which no restart would find.
-func (f osFile) Sync() error {
+func (f *osFile) Sync() error {
 	err := unix.Fdatasync(int(f.Fd()))
 	if err != nil {
 		return os.NewSyscallError("fdatasync", err)
@@ -162,7 +171,7 @@ func (f osFile) Sync() error {
 	return f.CheckName()
 }
 
-func (f osFile) CheckName() error {
+func (f *osFile) CheckName() error {
 	// Asking for the timestamps too would make the kernel keep finer ones, at a cost to each write.
 	var stat unix.Statx_t
 	err := unix.Statx(int(f.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_NLINK, &stat)

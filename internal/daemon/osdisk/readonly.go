@@ -12,11 +12,12 @@ import (
 	"ledgerline/internal/core/disk"
 )
 
-// These bounds are above what an honest node leaves, outside its store.
+// These bounds are above what an honest node leaves, outside its store. An executor may keep 128 GiB
+// of checkpoints for an absent peer, and has each file of its logs open, with 16,384 descriptors at most.
 const (
 	maxFileBytes   = 512 << 20
-	maxFolderBytes = 8 << 30
-	maxNames       = 4096
+	maxFolderBytes = 256 << 30
+	maxNames       = 1 << 15
 )
 
 var errReadOnly = errors.New("the folder may only be read")
@@ -34,32 +35,34 @@ func ReadOnly(root *os.Root) disk.FS { return &readOnly{root: root} }
 
 // Open implements FS. A file that is missing reads as an empty one.
 func (r *readOnly) Open(name string) (disk.File, error) {
-	file, err := r.root.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	file, size, err := openPlain(r.root, name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return readOnlyFile{}, nil
 	}
 	if err != nil {
 		return nil, err
 	}
-	size, err := r.admit(file)
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("%s: %w", name, err), file.Close())
+	defer file.Close()
+	if size > maxFileBytes || r.opened+size > maxFolderBytes {
+		return nil, fmt.Errorf("%s: it is larger than any that a node writes", name)
 	}
-	return readOnlyFile{file: file, size: size}, nil
+	r.opened += size
+	return readOnlyFile{root: r.root, name: name, size: size}, nil
 }
 
-func (r *readOnly) admit(file *os.File) (size int64, err error) {
-	info, err := file.Stat()
-	switch {
-	case err != nil:
-		return 0, err
-	case !info.Mode().IsRegular():
-		return 0, errors.New("it is not a plain file")
-	case info.Size() > maxFileBytes || r.opened+info.Size() > maxFolderBytes:
-		return 0, errors.New("it is larger than any that a node writes")
+func openPlain(root *os.Root, name string) (_ *os.File, size int64, err error) {
+	file, err := root.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, 0, err
 	}
-	r.opened += info.Size()
-	return info.Size(), nil
+	info, err := file.Stat()
+	if err == nil && !info.Mode().IsRegular() {
+		err = fmt.Errorf("%s: it is not a plain file", name)
+	}
+	if err != nil {
+		return nil, 0, errors.Join(err, file.Close())
+	}
+	return file, info.Size(), nil
 }
 
 // List implements FS.
@@ -89,26 +92,27 @@ func (*readOnly) SegmentBytes() int64      { return 0 }
 func (*readOnly) HoldsRoom() bool          { return false }
 func (*readOnly) Salt() uint64             { return 0 }
 
-// readOnlyFile has no file if it stands for one that is missing.
+// readOnlyFile holds no descriptor, since a long log has more files than its reader can spare. It has no root if it stands for one that is missing.
 type readOnlyFile struct {
-	file *os.File
+	root *os.Root
+	name string
 	size int64
 }
 
 func (f readOnlyFile) ReadAt(p []byte, offset int64) (int, error) {
-	if f.file == nil {
+	if f.root == nil {
 		return 0, io.EOF
 	}
-	return f.file.ReadAt(p, offset)
-}
-
-func (f readOnlyFile) Close() error {
-	if f.file == nil {
-		return nil
+	file, _, err := openPlain(f.root, f.name)
+	if err != nil {
+		return 0, err
 	}
-	return f.file.Close()
+	defer file.Close()
+	return file.ReadAt(p, offset)
 }
 
+func (readOnlyFile) Close() error                       { return nil }
+func (readOnlyFile) Pace()                              {}
 func (f readOnlyFile) Size() (int64, error)             { return f.size, nil }
 func (readOnlyFile) WriteAt([]byte, int64) (int, error) { return 0, errReadOnly }
 func (readOnlyFile) Truncate(int64) error               { return errReadOnly }

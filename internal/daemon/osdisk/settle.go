@@ -64,7 +64,7 @@ func writeAgain(entry *Entry, parts [][2]int64) error {
 		return err
 	}
 	defer f.Close()
-	size, err := osFile{f}.Size()
+	size, err := (&osFile{File: f}).Size()
 	if err != nil {
 		return err
 	}

@@ -33,6 +33,8 @@ type Entry struct {
 	unix.Stat_t
 	parent *os.File
 	name   string
+	// top is the name in the walked folder itself that the entry is, or is beneath.
+	top string
 }
 
 // IsDir reports whether the entry is a folder.
@@ -89,6 +91,7 @@ func (d Dir) Walk(ctx context.Context, visit func(*Entry) error) error {
 type walker struct {
 	ctx       context.Context
 	visit     func(*Entry) error
+	top       string
 	entries   int
 	overgrown bool
 	first     error
@@ -106,7 +109,10 @@ func (w *walker) walk(parent *os.File, name string, depth int) {
 		w.overgrown = true
 		return
 	}
-	entry := &Entry{parent: parent, name: name}
+	if depth == 1 {
+		w.top = name
+	}
+	entry := &Entry{parent: parent, name: name, top: w.top}
 	err := unix.Fstatat(int(parent.Fd()), name, &entry.Stat_t, unix.AT_SYMLINK_NOFOLLOW)
 	if err != nil {
 		w.note(failure("stat", name, err))

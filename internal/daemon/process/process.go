@@ -16,9 +16,11 @@ import (
 	"net/http"
 	"os"
 	"os/signal"
+	"runtime/pprof"
 	"syscall"
 	"time"
 
+	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/variant"
 	"ledgerline/internal/daemon/link"
@@ -65,6 +67,11 @@ const (
 )
 
 const (
+	// ExitFailed is the status of a node that ended with any other error, and ExitPanicked the one that Go gives.
+	ExitFailed   = 1
+	ExitPanicked = 2
+	// ExitDumped is that of a node that was asked for its stacks, and so did not fail.
+	ExitDumped = 3
 	// ExitDamaged is the status of a node that ended with node.ErrDamaged.
 	ExitDamaged = 65
 	// ExitDiskFailed is that of a node whose disk was full or failing, which says nothing of its data.
@@ -120,16 +127,28 @@ func exit(err error) {
 	if errors.Is(err, node.ErrDamaged) {
 		os.Exit(ExitDamaged)
 	}
-	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+	if disk.IsUnreadable(err) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 		os.Exit(ExitDiskFailed)
 	}
-	os.Exit(1)
+	os.Exit(ExitFailed)
+}
+
+// dumpWhenAsked does what Go does on these signals, but with a status that the warden can tell from a panic's.
+func dumpWhenAsked() {
+	asked := make(chan os.Signal, 1)
+	signal.Notify(asked, syscall.SIGQUIT, syscall.SIGABRT)
+	go func() {
+		slog.Warn("the node ends", "signal", <-asked)
+		_ = pprof.Lookup("goroutine").WriteTo(os.Stderr, 2) // there is nowhere else to say so
+		os.Exit(ExitDumped)
+	}()
 }
 
 func run(kit *Kit, build Build) error {
 	signal.Ignore(os.Interrupt) // a terminal sends it to every node, but it is meant for the warden
 	signal.Reset(syscall.SIGTERM)
 	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, nil)))
+	dumpWhenAsked()
 
 	links, linksErr := inherit(linksFD)
 	metrics, metricsErr := inherit(metricsFD)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -59,6 +60,17 @@ func TestOnlyAMonitorsSignatureKeepsAStoreThatIsAhead(t *testing.T) {
 		"a monitor's signature":       {signedBy(own, node.Monitor), true},
 		"an executor's":               {signedBy(own, node.Executor), false},
 		"another cluster's monitor's": {signedBy(foreign, node.Monitor), false},
+		"a monitor's, in a very long log": {func(dir string) {
+			signedBy(own, node.Monitor)(dir)
+			for i := range 20 {
+				spare := filepath.Join(dir, "checkpoints", fmt.Sprint("spare-", i))
+				check(errors.Join(os.WriteFile(spare, nil, 0o600), os.Truncate(spare, 500<<20)))
+			}
+		}, true},
+		"a monitor's, beside a file that cannot be read": {func(dir string) {
+			signedBy(own, node.Monitor)(dir)
+			check(syscall.Mkfifo(filepath.Join(dir, "checkpoints", "0001.log"), 0o600))
+		}, true},
 		"a pipe and a huge file": {func(dir string) {
 			huge := filepath.Join(dir, "checkpoints", "0000.log")
 			check(syscall.Mkfifo(filepath.Join(dir, "monitor-state"), 0o600))

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 
+	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/disposal"
 	"ledgerline/internal/daemon/osdisk"
 )
@@ -70,10 +71,10 @@ func (f folder) oldStore() oldStore {
 // rename, and after a crash it may be called again for the same incarnation.
 func (f folder) setStoreAside(incarnation uint64) error {
 	names, err := osdisk.Dir(f).List(".")
-	if err != nil {
+	if err != nil && !disk.IsUnreadable(err) {
 		return withoutPath(err)
 	}
-	if len(names) == 0 {
+	if err == nil && len(names) == 0 {
 		return withoutPath(f.create())
 	}
 	if f.oldStore().path != "" {
@@ -125,7 +126,7 @@ func withoutPath(err error) error {
 
 // hasRoomForAnother reports whether a folder's disk could take as much again, and a quarter more for an engine to work in.
 func hasRoomForAnother(dir string) bool {
-	used := sizeOf(context.Background(), dir)
+	used := spaceOf(context.Background(), dir).Bytes
 	var space syscall.Statfs_t
 	err := syscall.Statfs(dir, &space)
 	return err == nil && space.Bavail*uint64(space.Bsize) >= used+used/4

@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
 	"time"
 
+	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/disposal"
 	"ledgerline/internal/core/executor"
 	"ledgerline/internal/core/node"
@@ -103,14 +105,24 @@ func (sv *supervisor) vacate(ctx context.Context, incarnation uint64) error {
 		if err == nil {
 			return nil
 		}
-		if err != errAhead && sv.mayDelete(incarnation) {
-			sv.log.Warn("deleting the store in place", "incarnation", incarnation, "because", err)
-			return sv.folder.wipe(ctx)
-		}
-		if err != errAhead {
+		switch {
+		case errors.Is(err, errUnexamined):
+			sv.wait(incarnation, errUnexamined.Error())
+		case err == errAhead:
+			if tries >= lagTries {
+				sv.wait(incarnation, disposal.Ahead)
+			}
+		case sv.mayDelete(incarnation):
+			if sv.read().waiting != undeletable {
+				sv.log.Warn("deleting the store in place", "incarnation", incarnation, "because", err)
+			}
+			err = sv.discard(ctx, sv.folder, sv.folder.wipe)
+			if err == nil || ctx.Err() != nil {
+				return err
+			}
+			sv.wait(incarnation, undeletable)
+		default:
 			sv.wait(incarnation, disposal.Waiting(err))
-		} else if tries >= lagTries {
-			sv.wait(incarnation, disposal.Ahead)
 		}
 		select {
 		case <-time.After(disposeEvery):
@@ -120,6 +132,20 @@ func (sv *supervisor) vacate(ctx context.Context, incarnation uint64) error {
 	}
 }
 
+// discard deletes a store, and has what cannot be deleted on a disk that works left behind. That would bar every later rebuild.
+func (sv *supervisor) discard(ctx context.Context, store folder, remove func(context.Context) error) error {
+	err := remove(ctx)
+	if err == nil || store.tryDisk() != nil {
+		return err
+	}
+	err = remove(ctx)
+	if err == nil || ctx.Err() != nil || disk.IsShortage(err) {
+		return err
+	}
+	sv.log.Error("a part of a store cannot be deleted, and is left behind", "error", err)
+	return errors.Join(store.abandon(filepath.Base(sv.folder.target())), sv.folder.create())
+}
+
 func (sv *supervisor) wait(incarnation uint64, reason string) {
 	if sv.read().waiting != reason {
 		sv.log.Warn("the rebuild waits", "incarnation", incarnation, "because", reason)
@@ -127,13 +153,19 @@ func (sv *supervisor) wait(incarnation uint64, reason string) {
 	sv.update(func(s *state) { s.waiting = reason })
 }
 
-var errAhead = errors.New(disposal.Ahead)
+const undeletable = "its old store can be neither deleted nor moved; check its disk, or give it an empty one"
+
+var (
+	errAhead      = errors.New(disposal.Ahead)
+	errUnexamined = errors.New("its store is kept until its warden can read it; check its disk, and the warden's descriptors and memory")
+)
 
 // setAsideUnlessAhead leaves a store that is ahead in place, and so its executor down.
 // Empty successors would let a cell serve that has forgotten everything.
 func (sv *supervisor) setAsideUnlessAhead(ctx context.Context, store *examined, incarnation uint64, overgrown bool) error {
-	if sv.isAhead(ctx, store, string(sv.folder), incarnation) {
-		return errAhead
+	err := sv.checkNotAhead(ctx, store, string(sv.folder), incarnation)
+	if err != nil {
+		return err
 	}
 	if overgrown {
 		return osdisk.ErrOvergrown
@@ -148,34 +180,51 @@ type examined struct {
 	at          time.Time
 }
 
-// isAhead reports whether the store in a folder holds a checkpoint that the monitors' history lacks.
+// checkNotAhead fails if the store in a folder holds a checkpoint that the monitors' history lacks, or if that cannot be told yet.
 // An incarnation that has ended gains none, but an operator may take its data away.
-// One whose reading is cut short by a stop counts as ahead, so that it stays where it is.
-func (sv *supervisor) isAhead(ctx context.Context, store *examined, dir string, incarnation uint64) bool {
+func (sv *supervisor) checkNotAhead(ctx context.Context, store *examined, dir string, incarnation uint64) error {
 	g := sv.group
 	config := g.config.Load()
 	if store.incarnation != incarnation || time.Since(store.at) > examineEvery {
 		newest, err := newestProvenIn(ctx, dir, config.disposal.Formerly)
-		if err != nil {
-			return true
+		// A bad sector stays, and a liar can cause most other errors, so what could be read must do. But these pass.
+		if ctx.Err() != nil || disk.IsShortage(err) || disk.IsUnreadable(err) && !failsAlone(ctx, dir, config.disposal.Formerly, newest) {
+			return errUnexamined
 		}
 		*store = examined{incarnation, newest, time.Now()}
 	}
-	return g.reports.Load().Lack(config.disposal, sv.node.ID, store.newest)
+	if g.reports.Load().Lack(config.disposal, sv.node.ID, store.newest) {
+		return errAhead
+	}
+	return nil
 }
 
-// newestProvenIn fails only if ctx ends first. The reading then ends with the file that it has open, since its root is closed.
+// failsAlone reports whether a store shows no more than it did, although its disk works.
+func failsAlone(ctx context.Context, dir string, identify func([]byte) (*node.Peer, error), shown *wire.Certificate) bool {
+	if folder(dir).tryDisk() != nil {
+		return false
+	}
+	again, _ := newestProvenIn(ctx, dir, identify) // the error is known
+	return ctx.Err() == nil && again.GetNumber() <= shown.GetNumber()
+}
+
+// newestProvenIn returns as soon as ctx ends. The reading then ends with the file that it has open, since its root is closed.
 func newestProvenIn(ctx context.Context, dir string, identify func([]byte) (*node.Peer, error)) (*wire.Certificate, error) {
 	root, err := os.OpenRoot(dir)
 	if err != nil {
-		return nil, nil
+		return nil, err
 	}
 	defer root.Close()
-	found := make(chan *wire.Certificate, 1)
-	go func() { found <- executor.NewestProven(osdisk.ReadOnly(root), identify) }()
+	var newest *wire.Certificate
+	read := make(chan error, 1)
+	go func() {
+		var err error
+		newest, err = executor.NewestProven(osdisk.ReadOnly(root), identify)
+		read <- err
+	}()
 	select {
-	case newest := <-found:
-		return newest, nil
+	case err := <-read:
+		return newest, err
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
@@ -192,8 +241,9 @@ func (sv *supervisor) setAside(incarnation uint64) error {
 // noteOldStore looks at the disk each time, since an operator may have moved the folder away.
 func (sv *supervisor) noteOldStore() oldStore {
 	old := sv.folder.oldStore()
-	if old.path != sv.read().setAside {
-		sv.update(func(s *state) { s.setAside = old.path })
+	left := sv.folder.abandoned()
+	if s := sv.read(); old.path != s.setAside || left != s.undeletable {
+		sv.update(func(s *state) { s.setAside, s.undeletable = old.path, left })
 	}
 	return old
 }
@@ -215,9 +265,9 @@ func (sv *supervisor) deleteOldStore(ctx context.Context) error {
 	sv.moving.Lock()
 	defer sv.moving.Unlock()
 	old := sv.noteOldStore()
-	if old.path == "" || !sv.mayDelete(old.incarnation) || sv.isAhead(ctx, &sv.aside, old.path, old.incarnation) {
+	if old.path == "" || !sv.mayDelete(old.incarnation) || sv.checkNotAhead(ctx, &sv.aside, old.path, old.incarnation) != nil {
 		return nil
 	}
 	sv.log.Info("deleting the store that was set aside", "incarnation", old.incarnation)
-	return old.delete(ctx)
+	return sv.discard(ctx, folder(old.path), old.delete)
 }

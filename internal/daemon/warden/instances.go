@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
@@ -15,13 +16,14 @@ import (
 
 	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/daemon/osdisk"
 )
 
 // instancesDir holds an instanceRecord for each executor, where none can reach it.
 const instancesDir = "lives"
 
-// instanceRecord is what a warden leaves its successor about an executor's latest instance. It is not
-// synced: no process outlasts a power cut, and the clock stands in for a lost count.
+// instanceRecord is what a warden leaves its successor about an executor's latest instance. It is synced
+// only once that has lasted: no process outlasts a power cut, and the clock stands in for a lost count.
 type instanceRecord struct {
 	Instance uint64 `json:"Life"` // every release knows it by this name
 	// OwnUser says that this or an earlier instance had a user of its own.
@@ -40,10 +42,11 @@ const recordBytes = 256
 // readInstanceRecord takes a record that is missing or torn for an empty one.
 func readInstanceRecord(path string) (r instanceRecord, err error) {
 	text, err := os.ReadFile(path)
-	if disk.IsUnreadable(err) {
-		// A bad sector must not let an executor run as root, and a part of one cannot be overwritten.
+	dir := folder(filepath.Dir(path))
+	if disk.IsUnreadable(err) || errors.Is(err, fs.ErrNotExist) && (dir.abandoned() != "" || dir.parent().abandoned() != "") {
+		// A bad sector must not let an executor run as root.
 		r.OwnUser = os.Geteuid() == 0
-		return r, errors.Join(os.Remove(path), r.write(path))
+		return r, r.writeAnew(path)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return r, err
@@ -52,6 +55,18 @@ func readInstanceRecord(path string) (r instanceRecord, err error) {
 		return instanceRecord{}, nil
 	}
 	return r, nil
+}
+
+// writeAnew replaces the file, since a part of a bad sector cannot be overwritten, or else the folder above it that cannot be read.
+func (r instanceRecord) writeAnew(path string) error {
+	err := errors.Join(osdisk.Dir(filepath.Dir(path)).Remove(filepath.Base(path)), r.write(path))
+	dir := folder(filepath.Dir(path))
+	for _, above := range []folder{dir, dir.parent()} {
+		if disk.IsUnreadable(err) && above.replace() == nil {
+			err = r.write(path)
+		}
+	}
+	return err
 }
 
 func (r instanceRecord) write(path string) error {
@@ -99,6 +114,9 @@ func (w *Warden) endLeftovers() error {
 	paths, _ := fs.Glob(os.DirFS(w.dir), instancesDir+"/*/*") // the pattern is well formed
 	var left []instanceRecord
 	for _, path := range paths {
+		if strings.Contains(path, unreadableMark) {
+			continue
+		}
 		r, err := readInstanceRecord(w.path(path))
 		if err != nil {
 			return err
@@ -137,13 +155,20 @@ func (sv *supervisor) recordInstance(instance uint64, pid int) error {
 
 // recordKnown is called when an instance has lasted.
 func (sv *supervisor) recordKnown() {
-	edition := sv.read().build.program.edition()
-	if sv.node.Kind != node.Executor || sv.record.Known == edition {
+	if sv.node.Kind != node.Executor {
 		return
 	}
-	sv.record.Known = edition
-	err := sv.record.write(sv.recordPath())
-	if err != nil {
-		sv.log.Warn("cannot record that the program runs well", "error", err)
+	path, edition := sv.recordPath(), sv.read().build.program.edition()
+	if sv.record.Known != edition {
+		sv.record.Known = edition
+		err := sv.record.write(path)
+		if err != nil {
+			sv.log.Warn("cannot record that the program runs well", "error", err)
+		}
 	}
+	// A disk that hangs must not keep the supervisor from a directive. One that fails is found by the nodes.
+	go func() {
+		dir := filepath.Dir(path)
+		_ = errors.Join(syncPath(path), syncPath(dir), syncPath(filepath.Dir(dir)), syncPath(sv.warden.dir))
+	}()
 }

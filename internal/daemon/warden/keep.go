@@ -2,10 +2,10 @@ package warden
 
 import (
 	"context"
-	"syscall"
 	"time"
 
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/reserve"
 )
 
 const (
@@ -25,24 +25,22 @@ func (sv *supervisor) allot(ctx context.Context) {
 	var executors uint64
 	var measuredAt, countedAt time.Time
 	for awaitNext(ctx, allotEvery) {
-		var space syscall.Statfs_t
-		if syscall.Statfs(string(sv.folder), &space) != nil {
+		disk, err := sv.folder.disk()
+		if err != nil {
 			continue
 		}
-		free := space.Bavail * uint64(space.Bsize)
-		total := space.Blocks * uint64(space.Bsize)
 		// No store is larger than its disk, so most disks need no walk.
-		taken := usage{own: total - min(free, total)}
-		if taken.reserve(total) > free/4 {
+		taken := usage{own: disk.Used()}
+		if taken.reserve(disk).Bytes > disk.Free.Bytes/4 {
 			if time.Since(measuredAt) > reallotWalkEvery {
-				measured, measuredAt = sv.measure(ctx), time.Now()
+				measured, measuredAt = sv.measure(ctx, disk), time.Now()
 			}
 			taken = measured
 		}
 		if time.Since(countedAt) > reallotWalkEvery {
 			executors, countedAt = sv.executorsOnDisk(), time.Now()
 		}
-		keep := taken.keepBytes(free, total, executors)
+		keep := taken.keepBytes(disk, executors)
 		// Each update costs a report.
 		if told := sv.read().keepBytes; told == nil || max(keep, *told)-min(keep, *told) > keep/roomParts {
 			sv.update(func(s *state) { s.keepBytes = &keep })
@@ -52,8 +50,8 @@ func (sv *supervisor) allot(ctx context.Context) {
 
 // keepBytes lets a disk's executors together keep as much as is still free above the reserve. So they
 // take half of the room at most, and their part falls to nearly nothing before the disk is short of space.
-func (u usage) keepBytes(free, total, executors uint64) uint64 {
-	room := max(free-min(u.reserve(total), free), usage{}.reserve(total)/keepParts)
+func (u usage) keepBytes(disk reserve.Disk, executors uint64) uint64 {
+	room := max(disk.Free.Less(u.reserve(disk)).Bytes, usage{}.reserve(disk).Bytes/keepParts)
 	return min(room/executors, maxKeepBytes)
 }
 

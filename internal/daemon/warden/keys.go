@@ -9,19 +9,18 @@ import (
 	"path/filepath"
 	"strconv"
 
-	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/layout"
 	"ledgerline/internal/daemon/pki"
 )
 
 // keyOf returns a node's present key, or else makes its first, of the
-// incarnation that it is given. A key on a bad sector is lost like any other.
+// incarnation that it is given. A key that is damaged is lost like any other.
 func (w *Warden) keyOf(n pki.Node, hosts ...string) (_ *pki.Credentials, incarnation uint64, err error) {
-	credentials, err := pki.ReadCredentials(w.keyPath(n))
+	credentials, err := readKey(w.keyPath(n), w.Authority().Trust())
 	if err == nil && !w.Authority().Trust().SameCluster(credentials.Trust) {
 		return nil, 0, errOtherCluster(w.keyPath(n))
 	}
-	if errors.Is(err, fs.ErrNotExist) || disk.IsUnreadable(err) || err == nil && predates(credentials, n) {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamagedKey) || err == nil && predates(credentials, n) {
 		credentials, err = w.rekey(w.Authority(), n, hosts...)
 	}
 	if err != nil {
@@ -89,7 +88,7 @@ func keyPathIn(dir string, n pki.Node) string { return filepath.Join(dir, "keys"
 // Incarnation returns the one that a node has in a warden's folder, or would be given there if its key is lost.
 func Incarnation(dir string, trust pki.Trust, n pki.Node) uint64 {
 	least := leastIncarnation(dir, trust, n)
-	credentials, err := pki.ReadCredentials(keyPathIn(dir, n))
+	credentials, err := readKey(keyPathIn(dir, n), trust)
 	if err != nil {
 		return least
 	}

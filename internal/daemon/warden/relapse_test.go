@@ -11,7 +11,7 @@ import (
 	"ledgerline/internal/daemon/process"
 )
 
-func TestOnlyADiskThatKeepsEndingInstancesWhichHadLastedIsDamage(t *testing.T) {
+func TestOnlyFailuresThatKeepEndingInstancesWhichHadLastedAreDamage(t *testing.T) {
 	diskFails := fmt.Sprint("exit ", process.ExitDiskFailed)
 	for name, c := range map[string]struct {
 		end    string
@@ -19,11 +19,14 @@ func TestOnlyADiskThatKeepsEndingInstancesWhichHadLastedIsDamage(t *testing.T) {
 		// damagedAt is the first exit that reports damage, or 0.
 		damagedAt int
 	}{
-		"a sector that is met late":   {diskFails, 2 * minUptime, relapsesForDamage},
-		"a disk that fails seldom":    {diskFails, steadyUptime, 0},
-		"a disk that fails for a bit": {diskFails, minUptime / 2, 0},
-		"kills":                       {"kill -KILL $$", 2 * minUptime, 0},
-		"requests for a stack dump":   {"exit 2", 2 * minUptime, 0},
+		"a sector that is met late":             {diskFails, 2 * minUptime, relapsesForDamage},
+		"a disk that fails seldom":              {diskFails, steadyUptime, 0},
+		"a disk that fails for a bit":           {diskFails, minUptime / 2, 0},
+		"kills":                                 {"kill -KILL $$", 2 * minUptime, 0},
+		"requests for a stack dump":             {fmt.Sprint("exit ", process.ExitDumped), 2 * minUptime, 0},
+		"a panic that comes late":               {"exit 2", 2 * minUptime, relapsesForDamage},
+		"a panic at each pass of a day's audit": {"exit 2", 24 * time.Hour, relapsesForDamage},
+		"an error that hides the disk's":        {"exit 1", 2 * minUptime, relapsesForDamage},
 	} {
 		cell := &cluster.Cell{Name: "cell-0", Nodes: []cluster.Node{{ID: "e1", Kind: node.Executor, Variant: "a"}}}
 		sv := &supervisor{warden: &Warden{dir: t.TempDir()}, group: &cellGroup{name: cell.Name}, node: cell.Nodes[0], folder: folder(t.TempDir())}

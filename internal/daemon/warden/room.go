@@ -2,21 +2,16 @@ package warden
 
 import (
 	"context"
+	"sync"
 	"syscall"
 	"time"
 
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/daemon/osdisk"
+	"ledgerline/internal/reserve"
 )
 
 const (
-	// reserveBytes is kept for what is already on its way to the stores, for the logs, and for removals.
-	// A disk that is smaller than reserveParts times that keeps one such part.
-	reserveBytes = 512 << 20
-	reserveParts = 4
-	// A store also keeps one part in storeParts of its own size. That is twice the room
-	// below which confinement ends its executor.
-	storeParts = 10
 	// hogFactor is how much larger than all other variants' folders together one variant's can honestly be.
 	hogFactor = 4
 	// The monitors hear of a disk's room when that has changed by one part in roomParts.
@@ -31,26 +26,60 @@ func (sv *supervisor) gauge(ctx context.Context) {
 	var taken usage
 	var measuredAt time.Time
 	for awaitNext(ctx, reportEvery) {
-		var space syscall.Statfs_t
-		if syscall.Statfs(string(sv.folder), &space) != nil {
+		disk, err := sv.folder.disk()
+		if err != nil {
 			continue
 		}
-		free := space.Bavail * uint64(space.Bsize)
-		total := space.Blocks * uint64(space.Bsize)
-		was := sv.read().shortOfSpace
+		was := sv.read()
 		// No store is larger than its disk, so most disks need no walk.
-		short := usage{own: total - min(free, total)}.isShort(free, total)
-		if short && (time.Since(measuredAt) > remeasureEvery || !was && taken.isShort(free, total)) {
-			taken = sv.measure(ctx)
+		short := usage{own: disk.Used()}.isShort(disk)
+		if short && (time.Since(measuredAt) > remeasureEvery || !was.shortOfSpace && taken.isShort(disk)) {
+			taken = sv.measure(ctx, disk)
 			measuredAt = time.Now()
+			sv.warden.noteStore(sv.folder, taken.own)
 		}
-		short = short && taken.isShort(free, total)
-		nearlyFull := short && free+taken.hogged < taken.reserve(total)/2
-		sv.reportRoom(free + taken.hogged - min(free+taken.hogged, taken.reserve(total)))
-		if short != was || nearlyFull != sv.read().nearlyFull {
-			sv.log.Warn("the room on the disk has changed", "short", short, "free", free)
+		short = short && taken.isShort(disk)
+		nearlyFull := short && taken.isNearlyFull(disk)
+		sv.reportRoom(disk.Free.Plus(taken.hogged).Less(taken.reserve(disk)).Bytes)
+		if short != was.shortOfSpace || nearlyFull != was.nearlyFull {
+			sv.log.Warn("the room on the disk has changed", "short", short, "free", disk.Free.Bytes, "inodes", disk.Free.Files)
 			sv.update(func(s *state) { s.shortOfSpace, s.nearlyFull = short, nearlyFull })
 		}
+	}
+}
+
+func (f folder) disk() (reserve.Disk, error) {
+	var stat syscall.Statfs_t
+	err := syscall.Statfs(string(f), &stat)
+	return reserve.DiskOf(&stat), err
+}
+
+// storeSizes has the last measure of each store on the disk of a warden's own folder.
+type storeSizes struct {
+	mu       sync.Mutex
+	byFolder map[folder]reserve.Space
+	noted    reserve.Space
+}
+
+// noteStore tells a content store in the warden's folder, as `up` has one, how much it must leave for the largest store.
+func (w *Warden) noteStore(f folder, size reserve.Space) {
+	if !onOneDisk(w.dir, string(f)) {
+		return
+	}
+	s := &w.stores
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.byFolder == nil {
+		s.byFolder = map[folder]reserve.Space{}
+	}
+	s.byFolder[f] = size
+	var largest reserve.Space
+	for _, size := range s.byFolder {
+		largest = largest.Plus(size.Less(largest))
+	}
+	// The next measure tries again.
+	if largest != s.noted && reserve.Note(w.dir, largest) == nil {
+		s.noted = largest
 	}
 }
 
@@ -62,31 +91,37 @@ func (sv *supervisor) reportRoom(bytes uint64) {
 }
 
 // usage is the size of an executor's store, and what another variant beside it holds beyond all reason.
-type usage struct{ own, hogged uint64 }
+type usage struct{ own, hogged reserve.Space }
 
 // isShort counts what is hogged as free, so that a liar cannot make the cell refuse by filling its own folders.
-func (u usage) isShort(free, total uint64) bool {
-	return free+u.hogged < u.reserve(total)
+func (u usage) isShort(disk reserve.Disk) bool {
+	return disk.Free.Plus(u.hogged).Lacks(u.reserve(disk))
 }
 
-func (u usage) reserve(total uint64) uint64 {
-	return min(reserveBytes, total/reserveParts) + u.own/storeParts
+func (u usage) isNearlyFull(disk reserve.Disk) bool {
+	free := disk.Free.Plus(u.hogged)
+	return free.Plus(free).Lacks(u.reserve(disk))
 }
 
-func (sv *supervisor) measure(ctx context.Context) (u usage) {
-	sizes := map[string]uint64{}
+func (u usage) reserve(disk reserve.Disk) reserve.Space { return reserve.Of(disk.Total, u.own) }
+
+func (sv *supervisor) measure(ctx context.Context, disk reserve.Disk) (u usage) {
+	bytes, files := map[string]uint64{}, map[string]uint64{}
 	for _, n := range sv.group.config.Load().cell.Nodes {
 		dir := DataDir(sv.warden.dir, sv.group.name, n.ID)
 		if n.Kind != node.Executor || n.Machine != sv.node.Machine || !onOneDisk(dir, string(sv.folder)) {
 			continue
 		}
-		size := sizeOf(ctx, dir)
-		sizes[n.Variant] += size
+		size := spaceOf(ctx, dir)
+		bytes[n.Variant] += size.Bytes
+		files[n.Variant] += size.Files
 		if n.ID == sv.node.ID {
 			u.own = size
 		}
 	}
-	u.hogged = hogged(sizes, sv.node.Variant)
+	// Honest engines differ far more in their files than in their bytes.
+	allowed := reserve.Space{Files: usage{}.reserve(disk).Files}
+	u.hogged = reserve.Space{Bytes: hogged(bytes, sv.node.Variant), Files: hogged(files, sv.node.Variant)}.Less(allowed)
 	return u
 }
 
@@ -107,18 +142,20 @@ func hogged(sizes map[string]uint64, own string) (excess uint64) {
 // onlyLacksRoom reports whether a want of room explains an executor's failures, and its folder is of an honest size
 // beside the machine's other variants. Such a store is sound, and one that was rebuilt would fit no better.
 func (sv *supervisor) onlyLacksRoom(ctx context.Context) bool {
-	var space syscall.Statfs_t
-	own := sizeOf(ctx, string(sv.folder))
-	if syscall.Statfs(string(sv.folder), &space) != nil || !sv.folder.isFull() && space.Bavail*uint64(space.Bsize) >= own/storeParts {
+	own := spaceOf(ctx, string(sv.folder))
+	disk, err := sv.folder.disk()
+	needed := reserve.Space{Bytes: own.Bytes / reserve.StoreParts, Files: own.Files / reserve.StoreParts}
+	if err != nil || !sv.folder.isFull() && !disk.Free.Lacks(needed) {
 		return false
 	}
-	var others uint64
+	var others reserve.Space
 	for _, n := range sv.group.config.Load().cell.Nodes {
 		if n.Kind == node.Executor && n.Machine == sv.node.Machine && n.Variant != sv.node.Variant {
-			others += sizeOf(ctx, DataDir(sv.warden.dir, sv.group.name, n.ID))
+			others = others.Plus(spaceOf(ctx, DataDir(sv.warden.dir, sv.group.name, n.ID)))
 		}
 	}
-	return others == 0 || own <= hogFactor*others
+	hogsFiles := disk.Free.Files <= needed.Files && own.Files > hogFactor*others.Files+usage{}.reserve(disk).Files
+	return others.Bytes == 0 || own.Bytes <= hogFactor*others.Bytes && !hogsFiles
 }
 
 func onOneDisk(a, b string) bool {
@@ -126,10 +163,10 @@ func onOneDisk(a, b string) bool {
 	return syscall.Stat(a, &first) == nil && syscall.Stat(b, &second) == nil && first.Dev == second.Dev
 }
 
-// sizeOf counts only a part of a folder that is overgrown, since that is no honest store.
-func sizeOf(ctx context.Context, dir string) (size uint64) {
+// spaceOf counts only a part of a folder that is overgrown, since that is no honest store.
+func spaceOf(ctx context.Context, dir string) (size reserve.Space) {
 	_ = osdisk.Dir(dir).Walk(ctx, func(entry *osdisk.Entry) error {
-		size += 512 * uint64(entry.Blocks)
+		size = size.Plus(reserve.Space{Bytes: 512 * uint64(entry.Blocks), Files: 1})
 		return nil
 	})
 	return size

@@ -1,6 +1,13 @@
 package warden
 
-import "testing"
+import (
+	"syscall"
+	"testing"
+
+	"ledgerline/internal/reserve"
+)
+
+func inBytes(bytes uint64) reserve.Space { return reserve.Space{Bytes: bytes} }
 
 func TestWhenADiskIsShortOfSpace(t *testing.T) {
 	const mb, gb = 1 << 20, 1 << 30
@@ -14,9 +21,22 @@ func TestWhenADiskIsShortOfSpace(t *testing.T) {
 		"a large store, before confinement ends it":   {7 * gb, 300 * gb, 100 * gb, 150 * gb, true},
 		"a disk that a liar has filled":               {300 * mb, 5 * gb, 100 * mb, 4 * gb, false},
 	} {
-		taken := usage{c.own, hogged(map[string]uint64{"own": c.own, "other": c.other}, "own")}
-		if short := taken.isShort(c.free, c.total); short != c.short {
+		taken := usage{inBytes(c.own), inBytes(hogged(map[string]uint64{"own": c.own, "other": c.other}, "own"))}
+		if short := taken.isShort(reserve.Disk{Total: inBytes(c.total), Free: inBytes(c.free)}); short != c.short {
 			t.Errorf("%s: short is %v", name, short)
 		}
+	}
+}
+
+func TestADiskIsShortOfInodesAsOfBytes(t *testing.T) {
+	const plenty = 1 << 40
+	for free, want := range map[uint64][2]bool{500_000: {false, false}, 12_000: {true, false}, 0: {true, true}} {
+		disk := reserve.DiskOf(&syscall.Statfs_t{Bsize: 1, Blocks: plenty, Bavail: plenty, Files: 1 << 20, Ffree: free})
+		if got := [2]bool{usage{}.isShort(disk), usage{}.isNearlyFull(disk)}; got != want {
+			t.Errorf("with %d inodes free, short and nearly full are %v", free, got)
+		}
+	}
+	if (usage{}).isShort(reserve.DiskOf(&syscall.Statfs_t{Bsize: 1, Blocks: plenty, Bavail: plenty})) {
+		t.Error("a file system that counts no inodes is short of them")
 	}
 }

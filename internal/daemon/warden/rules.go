@@ -72,8 +72,11 @@ func (w *Warden) outdatedByExecutors(ctx context.Context, cfg *config) (refusal,
 			return nil, nil
 		}
 		newest, err := newestProvenIn(ctx, dir, cfg.disposal.Formerly)
-		if err != nil || wire.RulesOf(newest) >= meta.OldestRules {
+		if err != nil && err == ctx.Err() { // what cannot be read only shows nothing
 			return nil, err
+		}
+		if wire.RulesOf(newest) >= meta.OldestRules {
+			return nil, nil
 		}
 		if newest.GetRound() > 0 {
 			refusal = node.CheckRules(wire.RulesOf(newest))

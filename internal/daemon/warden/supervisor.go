@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/layout"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wal"
@@ -28,8 +29,8 @@ const (
 	// A failing disk often heals, and fails all its nodes at once. It counts only after so
 	// many failures in a row, which take about a minute. So does one that the executor has hogged.
 	diskFailuresForDamage = 35
-	// A bad sector may be met long after each start. It counts once the disk has ended so many instances
-	// that had lasted, with none between them that ran for steadyUptime.
+	// Damage that the warden cannot find by reading may be met long after each start, as rarely as once in a pass of the audit.
+	// It counts once so many instances that had lasted have crashed, with none between them that ran for steadyUptime and did not.
 	relapsesForDamage = 5
 	steadyUptime      = time.Hour
 	// The first failure costs no wait. From the second on, the wait doubles.
@@ -49,6 +50,8 @@ type supervisor struct {
 	log     *slog.Logger
 	// newDirective holds a value when decommissioned, terminated or renewed has risen.
 	newDirective chan struct{}
+	// failed holds a value when an executor has failed since its folder was last inspected.
+	failed chan struct{}
 
 	// end returns once run has. It and waited, which counts the ticks of its turn, belong to the group.
 	end    func()
@@ -60,7 +63,7 @@ type supervisor struct {
 	credentials *pki.Credentials
 	failures    int // attempts in a row that did not outlive minUptime
 	crashes     int // those of them that may be the data's fault
-	relapses    int // instances that outlived it, and were then ended by a disk that had room
+	relapses    int // instances that outlived it, and then failed on a disk that had room
 
 	// moving is held while a store is being set aside, or one that was is being deleted.
 	moving sync.Mutex
@@ -83,6 +86,9 @@ type state struct {
 	decommissioned, terminated uint64
 	unconfined                 []string
 	setAside, waiting          string
+	undeletable                string
+	// badSectorIn is the last incarnation in whose folder one was found.
+	badSectorIn uint64
 
 	// build and cells are what the instance began with. renewed is the last instance whose turn came.
 	build    build
@@ -97,7 +103,7 @@ type state struct {
 func newSupervisor(w *Warden, g *cellGroup, n cluster.Node, programs Programs) (sv *supervisor, err error) {
 	sv = &supervisor{
 		warden: w, group: g, node: n, daemon: programs.Daemon, folder: folder(DataDir(w.dir, g.name, n.ID)),
-		log: g.log.With("node", n.ID), newDirective: make(chan struct{}, 1),
+		log: g.log.With("node", n.ID), newDirective: make(chan struct{}, 1), failed: make(chan struct{}, 1),
 	}
 	if sv.program.path, err = programs.of(n); err != nil {
 		return nil, err
@@ -152,7 +158,7 @@ func (sv *supervisor) describe() *wire.Process {
 		KeepBytes: cmp.Or(s.keepBytes, new(uint64(maxKeepBytes))),
 		KeySeries: series.Newest, OldestSeries: series.Oldest, FoundingUnnoted: sv.group.founding.unnoted(),
 		Release: s.build.program.stamp.Name, NewestRules: uint32(s.attestedRules()), Unfit: s.versions.unfit(),
-		LogFormat: wal.Format,
+		LogFormat: wal.Format, BadSector: s.hasBadSector(), Undeletable: s.undeletable,
 	}
 }
 
@@ -175,6 +181,7 @@ func (sv *supervisor) begin(ctx context.Context) {
 	if sv.node.Kind == node.Executor {
 		running.Go(func() { sv.dispose(ctx) })
 		running.Go(func() { sv.allot(ctx) })
+		running.Go(func() { sv.inspect(ctx) })
 	}
 	if sv.node.Kind != node.Gateway {
 		running.Go(func() { sv.gauge(ctx) })
@@ -194,7 +201,7 @@ func (sv *supervisor) run(ctx context.Context) {
 			sv.log.Error("cannot start the node", "error", err)
 			sv.recordFailedStart(ctx, err)
 		}
-		sv.leaveBadSectors()
+		sv.leaveBadSectors(ctx)
 		sv.awaitSuccessor(ctx)
 		if sv.failures > 1 {
 			select {
@@ -324,18 +331,23 @@ func (sv *supervisor) recordFailedStart(ctx context.Context, err error) {
 	if sv.node.Kind != node.Executor {
 		return
 	}
+	if disk.IsUnreadable(err) || errors.Is(err, confine.ErrNotHandedOver) {
+		signal(sv.failed)
+	}
 	lasts := sv.failures >= diskFailuresForDamage
 	if errors.Is(err, osdisk.ErrOvergrown) || lasts && (errors.Is(err, confine.ErrNotHandedOver) || confine.FillsDisk(string(sv.folder))) && !sv.onlyLacksRoom(ctx) {
 		sv.update(func(s *state) { s.damaged = true })
 	}
 }
 
-// recordRelapse counts only what an executor says of its disk, since a signal from outside can look like any other crash.
+// recordRelapse counts only the ends that an executor brings about itself. A disk that fails a write once in a long while is forgiven.
 func (sv *supervisor) recordRelapse(ctx context.Context, c *child) {
-	if c.uptime >= steadyUptime {
+	crashed := c.status.ExitCode() == process.ExitFailed || c.status.ExitCode() == process.ExitPanicked
+	if c.uptime >= steadyUptime && !crashed {
 		sv.relapses = 0
 	}
-	if sv.node.Kind != node.Executor || c.uptime < minUptime || c.status.ExitCode() != process.ExitDiskFailed || sv.folder.isFull() || sv.onlyLacksRoom(ctx) {
+	failed := crashed || c.status.ExitCode() == process.ExitDiskFailed
+	if sv.node.Kind != node.Executor || c.uptime < minUptime || !failed || sv.folder.isFull() || sv.onlyLacksRoom(ctx) {
 		return
 	}
 	sv.relapses++
@@ -356,6 +368,7 @@ func (sv *supervisor) recordExit(ctx context.Context, c *child, instance uint64,
 		sv.update(func(s *state) { s.versions.stopped = s.build.program })
 	} else if !c.wasKilled() || diskFailed {
 		sv.failures++
+		signal(sv.failed)
 		// An engine may hide the system's error, or panic on it.
 		if !diskFailed && !sv.folder.isFull() || sv.failures >= diskFailuresForDamage && !sv.onlyLacksRoom(ctx) {
 			sv.crashes++
@@ -363,7 +376,8 @@ func (sv *supervisor) recordExit(ctx context.Context, c *child, instance uint64,
 	}
 	damaged := c.status.ExitCode() == process.ExitDamaged
 	keepsCrashing := sv.node.Kind == node.Executor && sv.crashes >= crashesForDamage
-	if keepsCrashing && sv.read().build.program.edition() != sv.record.Known {
+	isTheDisks := c.status.ExitCode() == process.ExitDiskFailed || sv.read().hasBadSector()
+	if keepsCrashing && !isTheDisks && sv.read().build.program.edition() != sv.record.Known {
 		// A bad upgrade would otherwise decommission every store that it reaches.
 		keepsCrashing = false
 		sv.crashes = 0

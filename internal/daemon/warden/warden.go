@@ -9,6 +9,7 @@
 //	keys/CELL/NODE.pem   a node's key and certificate
 //	import               the import that has left the executors' seeds, if any
 //	layouts/CELL         the last layout that the cell is known to have committed
+//	largest-store        its size, once the disk is filling, for a content store in this folder
 //	lives/CELL/NODE      an executor's latest instance and process
 //	data/CELL/NODE/      a node's data, which may be lost or rolled back
 //	data/CELL/NODE.aside-N/  that of its decommissioned incarnation N, until it may be deleted
@@ -58,6 +59,7 @@ type Warden struct {
 	logFile io.Closer
 	// replacingKeys keeps a second supervisor from setting aside the folder that the first has just made.
 	replacingKeys sync.Mutex
+	stores        storeSizes
 }
 
 // Open takes charge of a folder that holds a whole cluster, authority and all.

@@ -99,7 +99,7 @@ func (d *warden) mayDelete(s *site, incarnation uint64) bool {
 }
 
 func (d *warden) isAhead(s *site, folder *simdisk.Disk) bool {
-	newest := executor.NewestProven(folder.Backup(), d.w.identify)
+	newest, _ := executor.NewestProven(folder.Backup(), d.w.identify) // a backup has no faults
 	ahead := d.site.reports.Lack(d.w.disposalCell(), s.ID, newest)
 	if ahead {
 		d.w.count("stores found ahead")

@@ -259,3 +259,5 @@ func (f *file) Close() error { return nil }
 func (f *file) CheckName() error { return nil }
 
 func (f *file) Allocate(int64) error { return nil }
+
+func (f *file) Pace() {}

@@ -61,6 +61,7 @@ type cell struct {
 type puppet struct {
 	id, variant           string
 	incarnation, instance uint64
+	badSector             bool
 	down, damaged         bool
 	machine               string
 	outdated              bool
@@ -137,7 +138,7 @@ func (p *puppet) peer() *node.Peer {
 
 // announce tells the census what a puppet and its warden have to say.
 func (c *cell) announce(p *puppet) {
-	process := &wire.Process{Id: p.id, Instance: p.instance + p.restarts, Exited: p.instance - 1, Incarnation: p.incarnation, Damaged: p.damaged, SetAside: p.setAside, Waiting: p.waiting}
+	process := &wire.Process{Id: p.id, Instance: p.instance + p.restarts, Exited: p.instance - 1, Incarnation: p.incarnation, Damaged: p.damaged, BadSector: p.badSector && p.incarnation == 1, SetAside: p.setAside, Waiting: p.waiting}
 	process.Machine, process.Site, process.Outdated = p.machine, strings.TrimRight(p.machine, "0123456789"), p.outdated
 	process.KeepBytes = p.room
 	if p.down {

@@ -34,10 +34,10 @@ func (c *Control) View() *wire.View {
 	}
 	if short := view.ShortOfSpace(); len(short) > 0 {
 		view.Alarms = append(view.Alarms, "the disks of "+strings.Join(short, ", ")+
-			" are short of space, so users can only read and remove, and all else is refused as OVERLOADED: make room, and set quotas")
+			" are short of space or inodes, so users can only read and remove, and all else is refused as OVERLOADED: make room, and set quotas")
 	}
 	if full := view.NearlyFull(); len(full) > 0 {
-		view.Alarms = append(view.Alarms, "the disks of "+strings.Join(full, ", ")+" are nearly full, so only an administrator can remove files")
+		view.Alarms = append(view.Alarms, "the disks of "+strings.Join(full, ", ")+" are nearly full, so nobody can add files, and only an administrator can remove them")
 	}
 	return view
 }
@@ -97,6 +97,8 @@ func (c *Control) alarmsRaised() (raised []string) {
 			waiting = disposal.Kept
 		}
 		raise(waiting != "", "the rebuild of %s waits: %s", executor.ID, waiting)
+		raise(process.GetBadSector(), "the folder of %s has a sector that cannot be read: it is rebuilt once the other copies can spare it; check its disk", executor.ID)
+		raise(process.GetUndeletable() != "", "an old store of %s could not be deleted: check its disk and file system, and then remove %s", executor.ID, process.GetUndeletable())
 		raise(c.Judge.Present(executor.ID) && c.census.Of(executor.ID).Status.AwaitsFellow,
 			"the resync of %s waits for another copy, since too few vouch for the records: bring back the executors that are away, or name a copy to trust", executor.ID)
 		raise(c.Judge.Present(executor.ID) && c.census.Of(executor.ID).Status.OffChain,

@@ -238,19 +238,27 @@ func (j *Judge) FindDead() {
 		if heard.Process.GetDamaged() && j.worthRebuilding(member.ID) {
 			j.Decommission(member.ID, heard.Process.Incarnation, wire.Ejection_DAMAGED, "it cannot start on its data")
 		}
+		// Such a copy may seem current for as long as it does not read that sector.
+		if heard.Process.GetBadSector() && j.mayRebuild(member.ID) && (!j.Current(member.ID) || j.CheckGivingUp(member.ID, false) == nil) {
+			j.Decommission(member.ID, heard.Process.Incarnation, wire.Ejection_DAMAGED, "its folder has a sector that cannot be read")
+		}
 		if heard.Status.GetStranded() && j.Present(member.ID) && j.worthRebuilding(member.ID) {
 			j.Decommission(member.ID, heard.Process.Incarnation, wire.Ejection_STRANDED, "the checkpoints that it needs are no longer kept")
 		}
 	}
 }
 
-// worthRebuilding reports whether an executor that cannot use its data should give it
-// up. While its warden has no place for that data it keeps trying, since the trouble may
-// pass. If it was wiped for the same a moment ago, its data is not the reason.
+// worthRebuilding reports whether an executor that cannot use its data should give it up.
 func (j *Judge) worthRebuilding(executor string) bool {
+	return !j.Current(executor) && j.mayRebuild(executor)
+}
+
+// mayRebuild is false while an executor's warden has no place for its data. It then keeps trying, since the
+// trouble may pass. If it was wiped for the same a moment ago, its data is not the reason.
+func (j *Judge) mayRebuild(executor string) bool {
 	justWiped := slices.ContainsFunc(j.state.Ejections, func(e *wire.Ejection) bool {
 		useless := e.Reason == wire.Ejection_DAMAGED || e.Reason == wire.Ejection_STRANDED
 		return e.Executor == executor && useless && j.state.WallTime-e.WallTime < int64(rewipeAfter)
 	})
-	return !j.Current(executor) && j.CanSpare(executor) && !j.KeepsOldStore(executor) && !justWiped && !j.state.Frozen(executor)
+	return j.CanSpare(executor) && !j.KeepsOldStore(executor) && !justWiped && !j.state.Frozen(executor)
 }
