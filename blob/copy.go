@@ -3,7 +3,6 @@ package blob
 import (
 	"bytes"
 	"io"
-	"os"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -74,8 +73,14 @@ func readBlocks(from io.Reader, to chan<- block, stop <-chan struct{}) {
 	}
 }
 
+// writable is the little of a file that a copy needs.
+type writable interface {
+	io.WriterAt
+	Fd() uintptr
+}
+
 // copySparse leaves holes for runs of zeros, and so the file may end early.
-func copySparse(to *os.File, from io.Reader) (size int64, err error) {
+func copySparse(to writable, from io.Reader) (size int64, err error) {
 	var sent int64
 	err = eachBlock(from, func(data []byte) error {
 		err := writeSparse(to, data, size)
@@ -90,11 +95,11 @@ func copySparse(to *os.File, from io.Reader) (size int64, err error) {
 }
 
 // beginWriteback keeps the disk from idling until the last sync. It is only a hint, and that sync reports any error.
-func beginWriteback(file *os.File, offset, length int64) {
+func beginWriteback(file writable, offset, length int64) {
 	_ = unix.SyncFileRange(int(file.Fd()), offset, length, unix.SYNC_FILE_RANGE_WRITE)
 }
 
-func writeSparse(to *os.File, data []byte, offset int64) error {
+func writeSparse(to writable, data []byte, offset int64) error {
 	start := 0
 	for at := 0; at < len(data); at += len(zeros) {
 		piece := data[at:min(at+len(zeros), len(data))]

@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"ledgerline/internal/reserve"
 )
 
 // folder keeps each blob in a file. It needs no temporary names: nothing points
@@ -26,6 +28,8 @@ import (
 // So no path beneath the top folder is given to the kernel whole, and no link there is followed.
 type folder struct {
 	path string
+	// isLocal says that its disk is this machine's, and so may also be a cell's.
+	isLocal bool
 	// found has the clusters' folders in which something was found. If one is missing later, the disk is away and not empty.
 	found sync.Map
 	// syncing counts the blobs that are waiting to be durable, and synced is the sync that a crowd of them shares.
@@ -123,7 +127,7 @@ func (f *folder) put(_ context.Context, locator string, data *io.SectionReader) 
 		return err
 	}
 	defer dir.Close()
-	return f.writeIn(dir, path.Base(locator), data, top)
+	return f.writeIn(dir, path.Base(locator), data, top, holdsContents(locator))
 }
 
 // duplicate makes a hard link, which is as good as a copy since a blob is never changed in place.
@@ -171,13 +175,20 @@ func createIn(dir *os.File, name string, top fs.FileInfo) (*os.File, error) {
 }
 
 // writeIn makes a durable file in a subfolder.
-func (f *folder) writeIn(dir *os.File, name string, data *io.SectionReader, top fs.FileInfo) error {
+func (f *folder) writeIn(dir *os.File, name string, data *io.SectionReader, top fs.FileInfo, sparesReserve bool) error {
 	file, err := createIn(dir, name, top)
 	if err != nil {
 		return err
 	}
-	_, err = copySparse(file, data)
-	err = errors.Join(err, file.Truncate(data.Size()), f.makeDurable(dir, file, top), file.Close())
+	if !sparesReserve || data.Size() == 0 {
+		_, err = copySparse(file, data)
+	} else if err = f.checkRoom(file, 0); err == nil { // a file of holes takes an inode too
+		_, err = copySparse(sparing{file, f}, data)
+	}
+	if err == nil {
+		err = errors.Join(file.Truncate(data.Size()), f.makeDurable(dir, file, top))
+	}
+	err = errors.Join(err, file.Close())
 	if err != nil {
 		return errors.Join(err, removeIn(dir, name))
 	}
@@ -203,7 +214,11 @@ func (f *folder) makeDurable(dir, file *os.File, top fs.FileInfo) error {
 	}
 	_, err := f.synced.ask(context.Background(), func(context.Context) (struct{}, error) { return struct{}{}, f.sync() })
 	// That may not tell of an error in writing this file, if another has been told of it.
-	return errors.Join(err, unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT))
+	ownErr := unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+	if errors.Is(ownErr, errors.ErrUnsupported) || ownErr == unix.EPERM {
+		ownErr = file.Sync()
+	}
+	return errors.Join(err, ownErr)
 }
 
 // syncsWithTop reports whether a syncfs of the top folder is known to make a file durable. On FUSE, for one, it does not reach the server.
@@ -347,5 +362,9 @@ func (f *folder) sync() error {
 func (f *folder) space() (totalBytes, freeBytes uint64, err error) {
 	var stat syscall.Statfs_t
 	err = syscall.Statfs(f.path, &stat)
-	return stat.Blocks * uint64(stat.Bsize), stat.Bavail * uint64(stat.Bsize), err
+	disk := reserve.DiskOf(&stat)
+	if f.isLocal {
+		disk.Free = disk.Free.Less(disk.Beside(f.path))
+	}
+	return disk.Total.Bytes, disk.Free.Bytes, err
 }

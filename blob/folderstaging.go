@@ -36,6 +36,10 @@ func (f *folder) stage(_ context.Context, name string) (staging, error) {
 	if err != nil {
 		return nil, err
 	}
+	err = f.checkRoom(file, 0)
+	if err != nil {
+		return nil, errors.Join(err, file.Close(), removeIn(dir, path.Base(name)))
+	}
 	return &stagedFile{folder: f, name: name, file: file}, nil
 }
 
@@ -50,7 +54,7 @@ func (s *stagedFile) partBytes() int { return folderPartBytes }
 
 func (s *stagedFile) putPart(_ context.Context, _ int, offset int64, data []byte) error {
 	defer beginWriteback(s.file, offset, int64(len(data)))
-	return s.note(writeSparse(s.file, data, offset))
+	return s.note(writeSparse(sparing{s.file, s.folder}, data, offset))
 }
 
 func (s *stagedFile) publish(_ context.Context, size int64) error {

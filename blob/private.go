@@ -200,7 +200,7 @@ func (f *folder) takeOver(o origin, top fs.FileInfo) error {
 func (f *folder) replaceIn(dir *os.File, o origin, data *io.SectionReader, top fs.FileInfo) error {
 	// A copy that a crash leaves behind is a dead blob.
 	name, spare := path.Base(o.name), path.Base(newName(o.cluster, &meta.Attr{Inode: o.inode}, o.era, false))
-	err := f.writeIn(dir, spare, data, top)
+	err := f.writeIn(dir, spare, data, top, false)
 	if err != nil {
 		return err
 	}

@@ -157,6 +157,12 @@ func TestNoWriteOfAUserUsesUpTheReserve(t *testing.T) {
 	awaitRefusal(meta.Request{Op: meta.OpUnlink, Path: "b"}, "nearly full")
 	mallory.do(meta.Request{Op: meta.OpStat, Path: "c"})
 	mallory.do(meta.Request{Op: meta.OpKeepAlive, Session: session.ID()})
+	for _, request := range []meta.Request{fileRequest("d", 1), {Op: meta.OpSetXattr, Path: "c", Name: "user.bulk", Value: "x"}} {
+		_, err := c.admin.try(request)
+		if !errors.Is(err, meta.Overloaded) {
+			t.Errorf("an administrator's %v gave %v while the disks are nearly full", request.Op, err)
+		}
+	}
 	c.admin.do(meta.Request{Op: meta.OpUnlink, Path: "c"})
 }
 

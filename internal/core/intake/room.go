@@ -1,6 +1,8 @@
 package intake
 
 import (
+	"strings"
+
 	"ledgerline/internal/core/voter"
 	"ledgerline/internal/core/wire"
 	"ledgerline/meta"
@@ -15,14 +17,14 @@ func roomIn(view *wire.View) room {
 
 // allows keeps users from the disks' reserve. It lists what they may do, so that a new kind of write is
 // refused until somebody has shown it to be bounded. An administrator who acts for a user, as a shared
-// mount does, counts as that user.
+// mount does, counts as that user. She has half of the reserve for anything, and the rest only to get out of it.
 func (room room) allows(who *Conn, r voter.Request) bool {
 	if !room.short || r.Op.IsRead() {
 		return true
 	}
 	request := who.RequestIn(r)
 	if who.caller.Admin && (request.As == nil || request.As.UID == 0) {
-		return true
+		return !room.nearlyFull || !fills(request)
 	}
 	switch r.Op {
 	case meta.OpOpenSession, meta.OpKeepAlive, meta.OpCloseSession, meta.OpRenew, meta.OpRelease, meta.OpReleaseCache, meta.OpUnwatch:
@@ -33,6 +35,21 @@ func (room room) allows(who *Conn, r voter.Request) bool {
 		return request.Flags&meta.AndSet == 0
 	case meta.OpUnlink, meta.OpRmdir, meta.OpRemoveXattr:
 		return !room.nearlyFull // a removal's events can be larger than what it frees
+	}
+	return false
+}
+
+// fills reports whether a write stores more of the archive. A forward or a setting is part of removing and collecting.
+func fills(r *meta.Request) bool {
+	switch r.Op {
+	case meta.OpCreate, meta.OpMkdir, meta.OpMknod, meta.OpLink:
+		return true
+	case meta.OpSymlink:
+		return !meta.IsForwardTarget(r.Value)
+	case meta.OpSetXattr:
+		return r.Name != meta.StoreXattr && r.Name != meta.HomesXattr && !strings.HasPrefix(r.Name, meta.OwnXattrPrefix)
+	case meta.OpSetAttr, meta.OpClose:
+		return r.Set&(meta.SetContent|meta.SetSize) != 0 // the former contents stay in the trash
 	}
 	return false
 }

@@ -1,0 +1,53 @@
+package blob
+
+import (
+	"fmt"
+	"os"
+	"path"
+	"syscall"
+
+	"ledgerline/internal/reserve"
+)
+
+// A folder may share its disk with a cell, without which nothing can be removed from it. So contents leave
+// that disk its reserve, whoever saves them. The small notes of backups and collections may use it.
+
+var errReserve = fmt.Errorf("%w: the disk of the store's folder is down to its reserve of space or inodes", syscall.ENOSPC)
+
+// holdsContents tells the name of a blob from that of a note.
+func holdsContents(name string) bool { return len(path.Base(path.Dir(name))) == len("ff") }
+
+// checkRoom fails if a file of the store would take some of the reserve by growing, or with no bytes, if its inode has.
+// Where the system cannot tell, the write will.
+func (f *folder) checkRoom(file *os.File, bytes int) error {
+	var stat syscall.Statfs_t
+	if !f.isLocal || syscall.Fstatfs(int(file.Fd()), &stat) != nil || stat.Blocks == 0 {
+		return nil
+	}
+	disk := reserve.DiskOf(&stat)
+	kept := disk.Beside(f.path)
+	if disk.Free.Files < kept.Files || bytes > 0 && disk.Free.Bytes < kept.Bytes+uint64(bytes) {
+		return errReserve
+	}
+	return nil
+}
+
+// sparing is a file of contents, whose writes stop at the reserve.
+type sparing struct {
+	*os.File
+	folder *folder
+}
+
+// WriteAt asks before each block, since many writers may ask at once.
+func (s sparing) WriteAt(data []byte, offset int64) (written int, err error) {
+	for written < len(data) && err == nil {
+		block := data[written:min(written+blockBytes, len(data))]
+		err = s.folder.checkRoom(s.File, len(block))
+		if err == nil {
+			var n int
+			n, err = s.File.WriteAt(block, offset+int64(written))
+			written += n
+		}
+	}
+	return written, err
+}
