@@ -28,8 +28,8 @@ import (
 // So no path beneath the top folder is given to the kernel whole, and no link there is followed.
 type folder struct {
 	path string
-	// isLocal says that its disk is this machine's, and so may also be a cell's.
-	isLocal bool
+	// sharesDisk says that its disk may also be a cell's.
+	sharesDisk bool
 	// found has the clusters' folders in which something was found. If one is missing later, the disk is away and not empty.
 	found sync.Map
 	// syncing counts the blobs that are waiting to be durable, and synced is the sync that a crowd of them shares.
@@ -363,7 +363,7 @@ func (f *folder) space() (totalBytes, freeBytes uint64, err error) {
 	var stat syscall.Statfs_t
 	err = syscall.Statfs(f.path, &stat)
 	disk := reserve.DiskOf(&stat)
-	if f.isLocal {
+	if f.sharesDisk {
 		disk.Free = disk.Free.Less(disk.Beside(f.path))
 	}
 	return disk.Total.Bytes, disk.Free.Bytes, err

@@ -6,6 +6,8 @@ import (
 	"path"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"ledgerline/internal/reserve"
 )
 
@@ -14,6 +16,16 @@ import (
 
 var errReserve = fmt.Errorf("%w: the disk of the store's folder is down to its reserve of space or inodes", syscall.ENOSPC)
 
+// rootInodes has the number of the top folder of some file systems that share their room with no other.
+var rootInodes = map[uint32]uint64{unix.EXT4_SUPER_MAGIC: 2, unix.XFS_SUPER_MAGIC: 128, unix.TMPFS_MAGIC: 1}
+
+// isWholeDisk reports whether a folder is known to be the top of its file system, and so to have no cell beside it.
+func isWholeDisk(dir string, system *unix.Statfs_t) bool {
+	var own, above unix.Stat_t
+	found := unix.Stat(dir, &own) == nil && unix.Stat(dir+"/..", &above) == nil
+	return found && own.Dev != above.Dev && own.Ino == rootInodes[uint32(system.Type)]
+}
+
 // holdsContents tells the name of a blob from that of a note.
 func holdsContents(name string) bool { return len(path.Base(path.Dir(name))) == len("ff") }
 
@@ -21,7 +33,7 @@ func holdsContents(name string) bool { return len(path.Base(path.Dir(name))) == 
 // Where the system cannot tell, the write will.
 func (f *folder) checkRoom(file *os.File, bytes int) error {
 	var stat syscall.Statfs_t
-	if !f.isLocal || syscall.Fstatfs(int(file.Fd()), &stat) != nil || stat.Blocks == 0 {
+	if !f.sharesDisk || syscall.Fstatfs(int(file.Fd()), &stat) != nil || stat.Blocks == 0 {
 		return nil
 	}
 	disk := reserve.DiskOf(&stat)

@@ -49,7 +49,7 @@ func TestContentsLeaveADiskItsReserve(t *testing.T) {
 				t.Skip("a small disk needs root: ", err)
 			}
 			t.Cleanup(func() { _ = unix.Unmount(dir, unix.MNT_DETACH) })
-			f := folderIn(t, dir)
+			f := folderIn(t, filepath.Join(dir, "contents"))
 			for i := 0; err == nil; i++ {
 				err = save(f, fmt.Sprint("cluster/00/", i), size)
 			}

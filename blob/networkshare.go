@@ -34,7 +34,7 @@ type networkShare struct {
 func (f *folder) bounded() backend {
 	var system unix.Statfs_t
 	if unix.Statfs(f.path, &system) != nil || !slices.Contains(servedTypes, uint32(system.Type)) {
-		f.isLocal = true
+		f.sharesDisk = !isWholeDisk(f.path, &system)
 		return f
 	}
 	return &networkShare{backend: f}

@@ -7,7 +7,7 @@
 | A ballast file that the warden frees | The deposit that is still running takes what is freed. |
 | Refuse in each command and front end | There are many, and programs that use the library would be left out. |
 | A folder leaves a fixed share of its disk | A share that covers a store of 200 GB refuses saves on a laptop with gigabytes free. |
-| **A folder leaves the least reserve, and a tenth of the largest store that a warden has noted beside it** | Every way in passes through the folder. A disk of its own loses 512 MiB. |
+| **A folder leaves the least reserve, and a tenth of the largest store that a warden has noted beside it** | Every way in passes through the folder. A disk with no cell loses 512 MiB, unless the folder is its top. |
 
 None of the losers was built.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A store in a local folder [leaves the reserve](../contents-leave-the-reserve.md), and gives `ENOSPC`. At half the reserve an administrator can add nothing either, but can still remove and collect.
 
-**Cost.** A folder on a disk of its own also leaves 512 MiB, or a quarter of a smaller disk. Each 256 KiB that is saved costs a `statfs`.
+**Cost.** A folder with no cell on its disk, unless it is the top of that, also leaves 512 MiB, or a quarter of a smaller disk. Each 256 KiB that is saved costs a `statfs`.
 
 **Test.** `blob.TestContentsLeaveADiskItsReserve`, `reserve.TestContentsLeaveRoomForALargeStoreThatTheirWardenHasNoted` and `test.TestNoWriteOfAUserUsesUpTheReserve`.
