@@ -12,8 +12,10 @@
 
 **Test.** `control.TestElectionsDoNotRestartTheAuditOfSuspects` and `TestAStoreThatReplaysHaveRefutedWaitsForNoAudit`.
 
-**What remains.** No replay can check a read. So an executor that lied about one, and has no room for a second store, stays down for one sweep. `control.TestALiarAboutAReadNeedsNoRoomForASecondStore` is expected to fail.
+**A store with no room beside it.** No replay can check a read, so an executor that lied about one stayed down for a sweep. Independent testing of a full cell on 1270936f met the same after a lie about a write (FUL5), which under load shares its round with reads.
+Such a store now goes once no dissent is open, and three variants are durable without the suspects. It is kept only in case a rotten copy and a liar outvoted it, and then the other copies hold the sound record too.
+That costs one sound copy in that case. Hurrying the sweep was not built: it would still take hours, and slow the cell. `control.TestALiarAboutAReadNeedsNoRoomForASecondStore` and `TestAnOutvotedStoreThatMayBeNeededStaysThoughItHasNoRoom` show it. FUL5's own run was not repeated.
 
 ## Attacked
 
-The latest fix was read by an independent tester, who found nothing.
+The first fix was read by an independent tester, who found nothing.

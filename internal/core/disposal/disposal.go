@@ -64,11 +64,33 @@ func (c *Cell) majority() int { return len(c.Monitors)/2 + 1 }
 // MayDelete reports whether the store of an executor's incarnation may be
 // deleted. The clock that gives now is the one that gives Processes.AskedAt.
 func (r Reports) MayDelete(cell *Cell, executor string, incarnation uint64, now time.Duration) bool {
+	return r.mostAllow(cell, now, func(report *wire.DisposalReport) bool { return cell.allows(report, executor, incarnation) })
+}
+
+// MayDeleteInPlace is MayDelete for a store that cannot be set aside, so that its executor is down for as long as it stays.
+//
+// An outvoted store is kept in case a rotten copy and a liar outvoted it. Once no dissent is open, the certified history is not
+// in doubt, and the store holds only what any copy does that has not rotted. So if three variants are durable without
+// the suspects, a sound copy is among them, and the executor need not stay down for a pass of the audit.
+func (r Reports) MayDeleteInPlace(cell *Cell, executor string, incarnation uint64, now time.Duration) bool {
+	return r.mostAllow(cell, now, func(report *wire.DisposalReport) bool {
+		if cell.allows(report, executor, incarnation) {
+			return true
+		}
+		isSuspects := func(proof *wire.Evidence) bool {
+			return slices.Contains(report.Suspects, proof.GetStatement().GetExecutor())
+		}
+		return slices.Contains(report.GetUndisputed(), executor) &&
+			cell.isReplaced(report, slices.DeleteFunc(slices.Clone(report.DurabilityProofs), isSuspects), executor, incarnation)
+	})
+}
+
+func (r Reports) mostAllow(cell *Cell, now time.Duration, allows func(*wire.DisposalReport) bool) bool {
 	allowing := 0
 	for _, monitor := range cell.Monitors {
 		report := r[monitor]
 		fresh := now-time.Duration(report.GetAskedAt()) <= maxAge
-		if fresh && cell.allows(report, executor, incarnation) {
+		if fresh && allows(report) {
 			allowing++
 		}
 	}
@@ -78,10 +100,16 @@ func (r Reports) MayDelete(cell *Cell, executor string, incarnation uint64, now 
 // allows reports whether one monitor's report proves that a store is not needed.
 func (c *Cell) allows(report *wire.DisposalReport, executor string, incarnation uint64) bool {
 	directive := directiveIn(report, executor)
-	decommissioned, known := c.executor(executor)
 	// A store is kept in case it is the sound one, which it is not once replays have refuted it.
 	kept := directive.GetKept() == incarnation && !directive.GetRefuted()
-	if !known || directive.GetDecommissioned() < incarnation || kept {
+	return !kept && c.isReplaced(report, report.GetDurabilityProofs(), executor, incarnation)
+}
+
+// isReplaced reports whether a store is decommissioned, and some of a report's proofs show enough other copies.
+func (c *Cell) isReplaced(report *wire.DisposalReport, proofs []*wire.Evidence, executor string, incarnation uint64) bool {
+	directive := directiveIn(report, executor)
+	decommissioned, known := c.executor(executor)
+	if !known || directive.GetDecommissioned() < incarnation {
 		return false
 	}
 	// Of three variants one may lie, which leaves two to rebuild from. If the liar
@@ -95,7 +123,7 @@ func (c *Cell) allows(report *wire.DisposalReport, executor string, incarnation 
 	var all []Executor
 	for _, e := range c.Executors {
 		proves := func(durability *wire.Evidence) bool { return c.proves(durability, e, report, directive.GetRound()) }
-		if slices.ContainsFunc(report.GetDurabilityProofs(), proves) {
+		if slices.ContainsFunc(proofs, proves) {
 			all = append(all, e)
 		}
 	}

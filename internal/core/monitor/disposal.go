@@ -20,6 +20,7 @@ func (m *Monitor) answerWarden(warden string, asked *wire.Processes) {
 	wantsToDelete := func(p *wire.Process) bool { return p.SetAside != "" || p.Waiting != "" }
 	if slices.ContainsFunc(asked.Processes, wantsToDelete) {
 		report.DurabilityProofs = m.proofs()
+		report.Suspects, report.Undisputed = m.state.AwaitingAudit()
 	}
 	m.env.Send(warden, &wire.Message{Body: &wire.Message_DisposalReport{DisposalReport: report}})
 }

@@ -7316,8 +7316,12 @@ type DisposalReport struct {
 	Silences     []*Silence  `protobuf:"bytes,913,rep,name=silences,proto3" json:"silences,omitempty"`
 	// The monitor's log has rounds, and needs no rules older than meta.OldestRules. One of 0.6.0 does not say.
 	BroughtForward bool `protobuf:"varint,914,opt,name=brought_forward,json=broughtForward,proto3" json:"brought_forward,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Sent with the proofs: the executors that have outvoted another since they were last audited, and
+	// those whose kept store has no dissent, and so waits for nothing but that audit.
+	Suspects      []string `protobuf:"bytes,1740,rep,name=suspects,proto3" json:"suspects,omitempty"`
+	Undisputed    []string `protobuf:"bytes,1741,rep,name=undisputed,proto3" json:"undisputed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DisposalReport) Reset() {
@@ -7411,6 +7415,20 @@ func (x *DisposalReport) GetBroughtForward() bool {
 		return x.BroughtForward
 	}
 	return false
+}
+
+func (x *DisposalReport) GetSuspects() []string {
+	if x != nil {
+		return x.Suspects
+	}
+	return nil
+}
+
+func (x *DisposalReport) GetUndisputed() []string {
+	if x != nil {
+		return x.Undisputed
+	}
+	return nil
 }
 
 // Silence is how long a monitor has not heard the warden of a node, if that is a second or more.
@@ -9616,7 +9634,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\tprocesses\x18\x01 \x03(\v2\x18.ledgerline.wire.ProcessR\tprocesses\x12\x19\n" +
 	"\basked_at\x18F \x01(\x03R\aaskedAt\x12*\n" +
 	"\x10layout_signature\x18\x8e\a \x01(\fR\x0flayoutSignature\x124\n" +
-	"\x06offers\x18\x8f\a \x03(\v2\x1b.ledgerline.wire.CellLayoutR\x06offers\"\xc1\x03\n" +
+	"\x06offers\x18\x8f\a \x03(\v2\x1b.ledgerline.wire.CellLayoutR\x06offers\"\xff\x03\n" +
 	"\x0eDisposalReport\x12\x19\n" +
 	"\basked_at\x18\x01 \x01(\x03R\aaskedAt\x12:\n" +
 	"\n" +
@@ -9628,7 +9646,11 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\rlayout_serial\x18\x8f\a \x01(\x04R\flayoutSerial\x124\n" +
 	"\x06layout\x18\x90\a \x01(\v2\x1b.ledgerline.wire.CellLayoutR\x06layout\x125\n" +
 	"\bsilences\x18\x91\a \x03(\v2\x18.ledgerline.wire.SilenceR\bsilences\x12(\n" +
-	"\x0fbrought_forward\x18\x92\a \x01(\bR\x0ebroughtForward\"O\n" +
+	"\x0fbrought_forward\x18\x92\a \x01(\bR\x0ebroughtForward\x12\x1b\n" +
+	"\bsuspects\x18\xcc\r \x03(\tR\bsuspects\x12\x1f\n" +
+	"\n" +
+	"undisputed\x18\xcd\r \x03(\tR\n" +
+	"undisputed\"O\n" +
 	"\aSilence\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12\x16\n" +

@@ -93,6 +93,11 @@ func (sv *supervisor) mayDelete(incarnation uint64) bool {
 	return g.reports.Load().MayDelete(g.config.Load().disposal, sv.node.ID, incarnation, g.now())
 }
 
+func (sv *supervisor) mayDeleteInPlace(incarnation uint64) bool {
+	g := sv.group
+	return g.reports.Load().MayDeleteInPlace(g.config.Load().disposal, sv.node.ID, incarnation, g.now())
+}
+
 // vacate gives a decommissioned executor an empty folder, and waits for as long as it
 // can neither set the old data aside nor delete it.
 func (sv *supervisor) vacate(ctx context.Context, incarnation uint64) error {
@@ -112,7 +117,7 @@ func (sv *supervisor) vacate(ctx context.Context, incarnation uint64) error {
 			if tries >= lagTries {
 				sv.wait(incarnation, disposal.Ahead)
 			}
-		case sv.mayDelete(incarnation):
+		case sv.mayDelete(incarnation), (err == errNoRoom || err == errMountPoint) && sv.mayDeleteInPlace(incarnation):
 			if sv.read().waiting != undeletable {
 				sv.log.Warn("deleting the store in place", "incarnation", incarnation, "because", err)
 			}

@@ -71,7 +71,7 @@ func (d *warden) vacate(s *site) bool {
 	case obstacle == nil:
 		d.w.count("stores set aside")
 		s.aside = &old
-	case d.mayDelete(s, s.Incarnation):
+	case d.mayDelete(s, s.Incarnation), s.cramped && d.site.reports.MayDeleteInPlace(d.w.disposalCell(), s.ID, s.Incarnation, d.Now()):
 		d.w.count("stores deleted in place")
 		d.w.oracle.deleted(s, s.Incarnation)
 	default:

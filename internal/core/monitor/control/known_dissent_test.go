@@ -11,11 +11,3 @@ func TestALieThatNoCopyCanReplayNeedsNoOperator(t *testing.T) {
 		t.Errorf("one liar still needs an operator: %s", c.status())
 	}
 }
-
-func TestALiarAboutAReadNeedsNoRoomForASecondStore(t *testing.T) {
-	c := slowSweep(t, threeVariants)
-	c.obey(t, "ask", "round", "c1: dissent a1 b1", "run 10s")
-	if !c.mayDelete("c1") {
-		t.Errorf("without that room its rebuild waits for a whole sweep: %s", c.status())
-	}
-}

@@ -24,6 +24,17 @@ func slowSweep(t *testing.T, executors string, rotten ...string) *cell {
 func (c *cell) mayDelete(executor string) bool { return c.mayDeleteIncarnation(executor, 1) }
 
 func (c *cell) mayDeleteIncarnation(executor string, incarnation uint64) bool {
+	reports, layout := c.disposal()
+	return reports.MayDelete(layout, executor, incarnation, 0)
+}
+
+// mayDeleteInPlace is mayDelete for a warden with no room for a second store.
+func (c *cell) mayDeleteInPlace(executor string) bool {
+	reports, layout := c.disposal()
+	return reports.MayDeleteInPlace(layout, executor, 1, 0)
+}
+
+func (c *cell) disposal() (disposal.Reports, *disposal.Cell) {
 	layout := &disposal.Cell{Monitors: []string{"m1"}, Identify: func(id []byte) (*node.Peer, error) { return c.puppet(string(id)).peer(), nil }}
 	report := &wire.DisposalReport{Directives: c.state.Directives}
 	for _, p := range c.puppets {
@@ -34,7 +45,38 @@ func (c *cell) mayDeleteIncarnation(executor string, incarnation uint64) bool {
 			report.DurabilityProofs = append(report.DurabilityProofs, &wire.Evidence{Statement: durability, Certificate: []byte(p.id)})
 		}
 	}
-	return disposal.Reports{"m1": report}.MayDelete(layout, executor, incarnation, 0)
+	report.Suspects, report.Undisputed = c.state.AwaitingAudit()
+	return disposal.Reports{"m1": report}, layout
+}
+
+func TestALiarAboutAReadNeedsNoRoomForASecondStore(t *testing.T) {
+	c := slowSweep(t, threeVariants)
+	c.obey(t, "ask", "round", "c1: dissent a1 b1", "run 10s")
+	if !c.mayDeleteInPlace("c1") || c.mayDelete("c1") {
+		t.Errorf("it may go without that room: %v, and with it: %v; %s", c.mayDeleteInPlace("c1"), c.mayDelete("c1"), c.status())
+	}
+}
+
+func TestAnOutvotedStoreThatMayBeNeededStaysThoughItHasNoRoom(t *testing.T) {
+	for name, scene := range map[string]struct {
+		executors string
+		outvote   []string
+	}{
+		"only a suspect holds a variant": {"a1 b1 c1 b2 c2", []string{"b1: dissent a1 c1"}},
+		"the history is in doubt":        {threeVariants, []string{"a1 c1: become lying", "run 100ms", "a1 c1: become honest"}},
+	} {
+		c := slowSweep(t, scene.executors, "a1", "c")
+		c.obey(t, scene.outvote...)
+		for c.run(node.Tenth); !c.state.HasTie() && c.state.Suspected("a1"); {
+			if c.mayDeleteInPlace("b1") || c.now > 30*node.Second {
+				t.Fatalf("%s, and after %v the sound store may go: %v", name, c.now.Duration(), c.mayDeleteInPlace("b1"))
+			}
+			c.run(node.Tenth)
+		}
+		if !c.state.HasTie() && c.state.DirectiveOf("b1").GetDecommissioned() == 0 {
+			t.Errorf("%s, but nobody was outvoted: %s", name, c.status())
+		}
+	}
 }
 
 func TestASeatThatARottenOneAndALiarOutvoteKeepsItsStoreUntilTheRotIsFound(t *testing.T) {

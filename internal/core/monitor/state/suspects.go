@@ -29,6 +29,19 @@ func (s *State) suspect(executor string) *wire.Suspect {
 	return s.Suspects[i]
 }
 
+// AwaitingAudit names the suspects, and the executors whose store is kept for nothing but their audit.
+func (s *State) AwaitingAudit() (suspects, undisputed []string) {
+	for _, suspect := range s.Suspects {
+		suspects = append(suspects, suspect.Executor)
+	}
+	for _, directive := range s.Directives {
+		if directive.Kept != 0 && !s.HasDissent(directive.Id, directive.Kept) {
+			undisputed = append(undisputed, directive.Id)
+		}
+	}
+	return suspects, undisputed
+}
+
 // noteSuspects follows an entry whose directives have been recorded.
 func (s *State) noteSuspects(c *wire.Control) {
 	s.dropSuspects(func(suspect *wire.Suspect) bool { return slices.Contains(c.Cleared, suspect.Executor) })
