@@ -57,12 +57,22 @@ func startFleetOnTwoSmallDisks(t *testing.T) (*fleet, []string) {
 	return f, disks
 }
 
+// bulkySetting is the largest write that an administrator may make while the disks are nearly full.
+func bulkySetting() meta.Request {
+	return meta.Request{Op: meta.OpSetXattr, Path: "/", Name: meta.OwnXattrPrefix + "bulk", Value: strings.Repeat("x", meta.MaxXattrValue)}
+}
+
 func TestReadsAndRemovalsGoOnWhileTwoMachinesDisksAreFull(t *testing.T) {
 	f, disks := startFleetOnTwoSmallDisks(t)
 	session, err := f.client.OpenSession(f.patiently(), time.Minute)
 	f.must(err)
 	_, err = session.Create(f.patiently(), "/kept", 0o644, client.Content{})
 	f.must(err)
+	const litter = 16
+	for i := range litter {
+		_, err = session.Create(f.patiently(), fmt.Sprint("/litter-", i), 0o644, client.Content{})
+		f.must(err)
+	}
 
 	var stops []func()
 	for _, disk := range disks {
@@ -71,13 +81,8 @@ func TestReadsAndRemovalsGoOnWhileTwoMachinesDisksAreFull(t *testing.T) {
 		stops = append(stops, stop)
 	}
 	// This is more than a monitor's log is ever filled ahead with zeros.
-	value := strings.Repeat("x", meta.MaxXattrValue)
-	for range 16 {
-		for _, op := range []meta.Op{meta.OpCreate, meta.OpSetXattr, meta.OpUnlink} {
-			request := meta.Request{Op: op, Path: "/litter"}
-			if op == meta.OpSetXattr {
-				request.Name, request.Value = "user.bulk", value
-			}
+	for i := range litter {
+		for _, request := range []meta.Request{bulkySetting(), {Op: meta.OpUnlink, Path: fmt.Sprint("/litter-", i)}} {
 			_, err = session.Do(f.patiently(), &request)
 			f.must(err)
 		}
@@ -89,7 +94,7 @@ func TestReadsAndRemovalsGoOnWhileTwoMachinesDisksAreFull(t *testing.T) {
 	}
 	f.awaitWhole()
 	f.do(meta.Request{Op: meta.OpStat, Path: "/kept"})
-	_, err = f.client.Stat(f.patiently(), "/litter")
+	_, err = f.client.Stat(f.patiently(), "/litter-0")
 	if !errors.Is(err, meta.NotFound) {
 		t.Errorf("a file that was removed gives %v", err)
 	}

@@ -3,7 +3,6 @@
 package test
 
 import (
-	"strings"
 	"testing"
 
 	"ledgerline/meta"
@@ -11,11 +10,10 @@ import (
 
 func TestReadsGoOnOnceTheMonitorsHaveUsedUpTheirRoom(t *testing.T) {
 	f, disks := startFleetOnTwoSmallDisks(t)
-	f.do(meta.Request{Op: meta.OpCreate, Path: "/litter"})
 	for _, disk := range disks {
 		defer fillForGood(t, disk)()
 	}
-	write := meta.Request{Op: meta.OpSetXattr, Path: "/litter", Name: "user.bulk", Value: strings.Repeat("x", meta.MaxXattrValue)}
+	write := bulkySetting()
 	var err error
 	for written := 0; err == nil && written < 256<<20; written += len(write.Value) {
 		_, err = f.client.Bulk().Do(f.patiently(), new(write))
