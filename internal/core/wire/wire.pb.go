@@ -7325,8 +7325,12 @@ type DisposalReport struct {
 	Silences     []*Silence  `protobuf:"bytes,913,rep,name=silences,proto3" json:"silences,omitempty"`
 	// The monitor's log has rounds, and needs no rules older than meta.OldestRules. One of 0.6.0 does not say.
 	BroughtForward bool `protobuf:"varint,914,opt,name=brought_forward,json=broughtForward,proto3" json:"brought_forward,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Sent with the proofs: the executors that have outvoted another since they were last audited, and
+	// those whose kept store has no dissent, and so waits for nothing but that audit.
+	Suspects      []string `protobuf:"bytes,1740,rep,name=suspects,proto3" json:"suspects,omitempty"`
+	Undisputed    []string `protobuf:"bytes,1741,rep,name=undisputed,proto3" json:"undisputed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DisposalReport) Reset() {
@@ -7420,6 +7424,20 @@ func (x *DisposalReport) GetBroughtForward() bool {
 		return x.BroughtForward
 	}
 	return false
+}
+
+func (x *DisposalReport) GetSuspects() []string {
+	if x != nil {
+		return x.Suspects
+	}
+	return nil
+}
+
+func (x *DisposalReport) GetUndisputed() []string {
+	if x != nil {
+		return x.Undisputed
+	}
+	return nil
 }
 
 // Silence is how long a monitor has not heard the warden of a node, if that is a second or more.
@@ -7566,6 +7584,10 @@ type Process struct {
 	SetAside string `protobuf:"bytes,70,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	// Why a decommissioned executor is not being rebuilt.
 	Waiting string `protobuf:"bytes,71,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	// Its warden has found a sector in this incarnation's folder that cannot be read, on a disk that otherwise works.
+	BadSector bool `protobuf:"varint,1740,opt,name=bad_sector,json=badSector,proto3" json:"bad_sector,omitempty"`
+	// The folder with what could not be deleted of an earlier incarnation's store.
+	Undeletable string `protobuf:"bytes,1741,opt,name=undeletable,proto3" json:"undeletable,omitempty"`
 	// The release of the program that it last started with.
 	Release string `protobuf:"bytes,80,opt,name=release,proto3" json:"release,omitempty"`
 	// The newest rules that both its running program, if any, and its installed one have. 0 is none.
@@ -7732,6 +7754,20 @@ func (x *Process) GetSetAside() string {
 func (x *Process) GetWaiting() string {
 	if x != nil {
 		return x.Waiting
+	}
+	return ""
+}
+
+func (x *Process) GetBadSector() bool {
+	if x != nil {
+		return x.BadSector
+	}
+	return false
+}
+
+func (x *Process) GetUndeletable() string {
+	if x != nil {
+		return x.Undeletable
 	}
 	return ""
 }
@@ -9608,7 +9644,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\tprocesses\x18\x01 \x03(\v2\x18.ledgerline.wire.ProcessR\tprocesses\x12\x19\n" +
 	"\basked_at\x18F \x01(\x03R\aaskedAt\x12*\n" +
 	"\x10layout_signature\x18\x8e\a \x01(\fR\x0flayoutSignature\x124\n" +
-	"\x06offers\x18\x8f\a \x03(\v2\x1b.ledgerline.wire.CellLayoutR\x06offers\"\xc1\x03\n" +
+	"\x06offers\x18\x8f\a \x03(\v2\x1b.ledgerline.wire.CellLayoutR\x06offers\"\xff\x03\n" +
 	"\x0eDisposalReport\x12\x19\n" +
 	"\basked_at\x18\x01 \x01(\x03R\aaskedAt\x12:\n" +
 	"\n" +
@@ -9620,14 +9656,18 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\rlayout_serial\x18\x8f\a \x01(\x04R\flayoutSerial\x124\n" +
 	"\x06layout\x18\x90\a \x01(\v2\x1b.ledgerline.wire.CellLayoutR\x06layout\x125\n" +
 	"\bsilences\x18\x91\a \x03(\v2\x18.ledgerline.wire.SilenceR\bsilences\x12(\n" +
-	"\x0fbrought_forward\x18\x92\a \x01(\bR\x0ebroughtForward\"O\n" +
+	"\x0fbrought_forward\x18\x92\a \x01(\bR\x0ebroughtForward\x12\x1b\n" +
+	"\bsuspects\x18\xcc\r \x03(\tR\bsuspects\x12\x1f\n" +
+	"\n" +
+	"undisputed\x18\xcd\r \x03(\tR\n" +
+	"undisputed\"O\n" +
 	"\aSilence\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12\x16\n" +
 	"\x06millis\x18\x03 \x01(\x04R\x06millis\"H\n" +
 	"\x05Reach\x12\x1c\n" +
 	"\tcertified\x18\x01 \x01(\x04R\tcertified\x12!\n" +
-	"\frecovered_at\x18\x02 \x01(\x04R\vrecoveredAt\"\xa0\x06\n" +
+	"\frecovered_at\x18\x02 \x01(\x04R\vrecoveredAt\"\xe3\x06\n" +
 	"\aProcess\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12\x10\n" +
@@ -9649,7 +9689,10 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"key_series\x18\x14 \x01(\x04R\tkeySeries\x12#\n" +
 	"\roldest_series\x18\x15 \x01(\x04R\foldestSeries\x12\x1b\n" +
 	"\tset_aside\x18F \x01(\tR\bsetAside\x12\x18\n" +
-	"\awaiting\x18G \x01(\tR\awaiting\x12\x18\n" +
+	"\awaiting\x18G \x01(\tR\awaiting\x12\x1e\n" +
+	"\n" +
+	"bad_sector\x18\xcc\r \x01(\bR\tbadSector\x12!\n" +
+	"\vundeletable\x18\xcd\r \x01(\tR\vundeletable\x12\x18\n" +
 	"\arelease\x18P \x01(\tR\arelease\x12!\n" +
 	"\fnewest_rules\x18Q \x01(\rR\vnewestRules\x12\x1d\n" +
 	"\n" +

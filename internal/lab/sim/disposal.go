@@ -71,7 +71,7 @@ func (d *warden) vacate(s *site) bool {
 	case obstacle == nil:
 		d.w.count("stores set aside")
 		s.aside = &old
-	case d.mayDelete(s, s.Incarnation):
+	case d.mayDelete(s, s.Incarnation), s.cramped && d.site.reports.MayDeleteInPlace(d.w.disposalCell(), s.ID, s.Incarnation, d.Now()):
 		d.w.count("stores deleted in place")
 		d.w.oracle.deleted(s, s.Incarnation)
 	default:
@@ -99,7 +99,7 @@ func (d *warden) mayDelete(s *site, incarnation uint64) bool {
 }
 
 func (d *warden) isAhead(s *site, folder *simdisk.Disk) bool {
-	newest := executor.NewestProven(folder.Backup(), d.w.identify)
+	newest, _ := executor.NewestProven(folder.Backup(), d.w.identify) // a backup has no faults
 	ahead := d.site.reports.Lack(d.w.disposalCell(), s.ID, newest)
 	if ahead {
 		d.w.count("stores found ahead")
