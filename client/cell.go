@@ -157,7 +157,7 @@ func (c *cell) start(session *cellSession, request *meta.Request, done func(*met
 func (c *cell) startWith(router router, session *cellSession, request *meta.Request, done func(*meta.Reply, error)) uint64 {
 	r := *request
 	if session != nil {
-		r.Session, r.ID = session.id, 1 // the real ID comes with a slot
+		r.Session, r.ID, r.Unanswered = session.id, 1, 0 // the real ID comes with a slot
 	}
 	if c.index > 0 {
 		r.Localize()
@@ -201,7 +201,7 @@ func (c *cell) add(router router, session *cellSession, r *meta.Request, done fu
 		k.locks = lockChangeOf(r)
 		r.ID = 0
 		if r.Op.NeedsID() {
-			r.ID, ready = session.slots.take(k)
+			ready = session.number(k, r)
 		}
 	}
 	k.request = r.Append(k.request)

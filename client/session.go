@@ -29,6 +29,8 @@ type Session struct {
 	// first is the cell session that was opened first. With one cell it is the only one.
 	first     atomic.Pointer[cellSession]
 	abandoned atomic.Bool
+	// sendsUnanswered is set by SendUnanswered.
+	sendsUnanswered atomic.Bool
 	// lateOpen is nil until OnLateOpen is called.
 	lateOpen atomic.Pointer[func(meta.Op, *meta.Reply)]
 

@@ -18,6 +18,8 @@ type slots struct {
 	count uint64
 	used  [meta.RetrySlots / 64]uint64
 	taken int
+	// first is the ID that was taken when no slot was in use. No call that has a slot has a lower one.
+	first uint64
 	// waiting has no call for which there is room.
 	waiting line
 }
@@ -42,8 +44,25 @@ func (s *slots) take(k *call) (id uint64, ok bool) {
 	s.taken++
 	s.count++
 	k.slot = 64*word + bit
-	return s.count*meta.RetrySlots + uint64(k.slot), true
+	id = s.count*meta.RetrySlots + uint64(k.slot)
+	if s.taken == 1 {
+		s.first = id
+	}
+	return id, true
 }
+
+// number gives a write its ID, as take does.
+func (s *cellSession) number(k *call, r *meta.Request) (ready bool) {
+	r.ID, ready = s.slots.take(k)
+	if ready && s.session.sendsUnanswered.Load() {
+		r.Unanswered = s.slots.first
+	}
+	return ready
+}
+
+// SendUnanswered has the session's later writes tell the cell which replies it may forget, as a program that
+// numbers its own writes does. The library's IDs reuse their slots, so only a load that tests the cell needs this.
+func (s *Session) SendUnanswered() { s.sendsUnanswered.Store(true) }
 
 // passOn frees a slot, and sends the next call that waits if that has made room for it.
 func (s *cellSession) passOn(slot int) {
@@ -56,7 +75,7 @@ func (s *cellSession) passOn(slot int) {
 	s.slots.waiting.pop(k)
 	var r meta.Request
 	_ = r.Decode(string(k.request)) // start checked it
-	r.ID, _ = s.slots.take(k)
+	s.number(k, &r)
 	s.cell.callBytes -= len(k.request)
 	k.request = r.Append(k.request[:0])
 	s.cell.callBytes += len(k.request)

@@ -74,7 +74,7 @@ func (t *trip) inTime(ctx context.Context, finish func(context.Context) (*meta.R
 func (t *trip) travel(ctx context.Context) (*meta.Reply, error) {
 	checked := t.Request
 	if t.session != nil {
-		checked.Session, checked.ID = 1, 1
+		checked.Session, checked.ID, checked.Unanswered = 1, 1, 0
 	}
 	if err := checked.Check(); err != nil {
 		return nil, err

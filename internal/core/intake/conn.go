@@ -80,18 +80,14 @@ func Check(call []byte, decoded *meta.Call) error {
 
 // amend sets the fields that a client does not get to choose.
 func (who *Conn) amend(r *meta.Request) (changed bool, err error) {
-	ifInode, prefix, unanswered := r.IfInode, r.Prefix, r.Unanswered
+	ifInode, prefix := r.IfInode, r.Prefix
 	err = bindLocator(r, who.intake.cell, who.caller.Admin || who.caller.GivesRoots)
 	if !who.caller.Admin {
 		// A short backlink has whoever names the file by its number list all names with
 		// that prefix, and nothing bounds those. No reply shows whether a backlink is short.
 		r.Prefix = 0
 	}
-	if r.Unanswered <= r.ID && who.intake.Rules() < meta.Rules8 {
-		// The cell then only keeps replies for longer. One above the request's ID stays, to be refused under any rules.
-		r.Unanswered = 0
-	}
-	return r.IfInode != ifInode || r.Prefix != prefix || r.Unanswered != unanswered, err
+	return r.IfInode != ifInode || r.Prefix != prefix, err
 }
 
 // rewrite appends an amended call in place of the one that was decoded, and decodes that in its turn.
@@ -99,7 +95,7 @@ func (who *Conn) rewrite(calls, request []byte, decoded *meta.Call) ([]byte, err
 	var whole meta.Request
 	_ = whole.Decode(string(request)) // it has passed Check, which takes its As away
 	whole.IfInode, whole.IfVersion = decoded.IfInode, decoded.IfVersion
-	whole.Prefix, whole.Unanswered = decoded.Prefix, decoded.Unanswered
+	whole.Prefix = decoded.Prefix
 	grown := whole.Append(append(calls, who.encoded...))
 	return grown, Check(grown[len(calls):], decoded)
 }

@@ -23,8 +23,8 @@ func TestAdmitDescribesTheCallThatItAppends(t *testing.T) {
 		holds   func(*meta.Call) bool
 	}{
 		"as it came":       {ada, meta.Request{Op: meta.OpStat, Path: "/f"}, func(c *meta.Call) bool { return c.Caller.UID == 7 }},
-		"before rules 8":   {ada, write, func(c *meta.Call) bool { return c.Unanswered == 0 && c.ID == 5 }},
-		"for another user": {admin, forUser, func(c *meta.Call) bool { return c.Unanswered == 0 && c.Caller.UID == 9 }},
+		"with Unanswered":  {ada, write, func(c *meta.Call) bool { return c.Unanswered == 4 && c.ID == 5 }},
+		"for another user": {admin, forUser, func(c *meta.Call) bool { return c.Unanswered == 4 && c.Caller.UID == 9 }},
 		"with a locator":   {ada, content, func(c *meta.Call) bool { return c.IfInode == 12 && c.IfVersion == 34 }},
 	} {
 		account := NewAccount(c.caller.Name, c.caller.Admin, UserQuota)

@@ -10,7 +10,7 @@ import (
 
 func TestCacheLeasesAreShedBeforeAnythingElse(t *testing.T) {
 	s := newStalled()
-	s.Receive(leader, &wire.Message{Body: &wire.Message_View{View: &wire.View{Leader: leader.ID, Term: 1, Budget: &wire.Budget{Window: 8}}}})
+	s.Receive(leader, &wire.Message{Body: &wire.Message_View{View: &wire.View{Leader: leader.ID, Term: 1, Rules: uint32(meta.NewestRules), Budget: &wire.Budget{Window: 8}}}})
 	who := s.connect(meta.Caller{}, NewAccount("ada", false, UserQuota))
 	submit := func(ops ...meta.Op) (refused int) {
 		for _, op := range ops {

@@ -40,7 +40,7 @@ func newStalled() *stalled {
 	s := &stalled{env: new(recorder), replies: map[meta.Code]int{}}
 	s.Intake = New(s.env, 0)
 	s.Receive(leader, &wire.Message{Body: &wire.Message_History{History: new(wire.History)}})
-	s.Receive(leader, &wire.Message{Body: &wire.Message_View{View: &wire.View{Leader: leader.ID}}})
+	s.Receive(leader, &wire.Message{Body: &wire.Message_View{View: &wire.View{Leader: leader.ID, Rules: uint32(meta.NewestRules)}}})
 	return s
 }
 

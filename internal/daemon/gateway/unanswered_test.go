@@ -69,3 +69,14 @@ func TestUnansweredIsDroppedUntilTheSwitchAndThenFreesReplies(t *testing.T) {
 	must(m.Stat(ctx, &api.PathRequest{Session: s, RequestId: 6, Unanswered: 6}))
 	must(m.Mkdir(ctx, &api.MkdirRequest{Path: "d", RequestId: 6, Unanswered: 6}))
 }
+
+func TestUnansweredHoldsAtAGatewayThatHasNotHeardOfTheSwitch(t *testing.T) {
+	cell := gatewaytest.StartUnder(t, 1, meta.Rules7)
+	ctx, m := t.Context(), api.NewMetadataClient(dial(t, cell, gatewaytest.User))
+	s := must(m.OpenSession(ctx, &api.OpenSessionRequest{TtlMs: 600_000})).Session
+	awaitRules(t, cell, meta.Rules7)
+	cell.Gateways[0].Deaf.Store(true)
+	cell.Follow(meta.Rules8)
+	must(m.Nonce(ctx, &api.NonceRequest{Session: s, RequestId: 2, Unanswered: 2}))
+	expect(t, errorOf(m.Nonce(ctx, &api.NonceRequest{Session: s, RequestId: 1, Unanswered: 1})), meta.StaleRequest)
+}

@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -12,6 +13,9 @@ import (
 
 // dialsAtOnce bounds the TLS handshakes in progress.
 const dialsAtOnce = 64
+
+// One session in unansweredOneIn sends that field, as programs without the library do.
+const unansweredOneIn = 16
 
 // Dial opens count connections to Ledgerline, dealt to the gateways in turn,
 // and returns them with a function that closes them. Among several cells each finds the given
@@ -72,6 +76,9 @@ func (c clientConn) OpenSession(ctx context.Context, ttl time.Duration) (Session
 	s, err := c.Client.OpenSession(ctx, ttl)
 	if err != nil {
 		return nil, err
+	}
+	if rand.N(unansweredOneIn) == 0 {
+		s.SendUnanswered()
 	}
 	return wholeSession{s}, nil
 }

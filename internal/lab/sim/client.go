@@ -72,8 +72,7 @@ func (c *client) next() {
 		r := c.script[0]
 		c.script = c.script[1:]
 		if r.Op.NeedsID() {
-			c.lastID += idStride
-			r.Session, r.ID = c.session, c.lastID
+			c.number(&r)
 		}
 		c.send(&request{Request: r})
 	}
@@ -104,10 +103,18 @@ func (c *client) draw() meta.Request {
 	)
 	r.Path = file()
 	if !r.Op.IsRead() {
-		c.lastID += idStride
-		r.Session, r.ID = c.session, c.lastID
+		c.number(&r)
 	}
 	return r
+}
+
+// number gives a write its ID. Every third also sends Unanswered, so that late attempts of those before it are refused.
+func (c *client) number(r *meta.Request) {
+	c.lastID += idStride
+	r.Session, r.ID = c.session, c.lastID
+	if c.session != 0 && c.lastID%3 == 0 {
+		r.Unanswered = r.ID
+	}
 }
 
 func (c *client) send(r *request) { c.sendTo(c.chooseGateway(), r) }

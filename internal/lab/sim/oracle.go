@@ -141,6 +141,9 @@ func (o *oracle) submitted(submitted *wire.Bundle, term uint64) {
 			o.w.violate(WellMannered, "%s submitted a malformed call", submitted.Gateway)
 		}
 		a := o.attempts[call.Cursor]
+		if call.Unanswered != a.Unanswered {
+			o.w.violate(Once, "%s submitted %v without its Unanswered", submitted.Gateway, a)
+		}
 		a.bundle, a.position = b, len(b.calls)
 		b.calls = append(b.calls, call)
 	}
