@@ -532,7 +532,10 @@ func (c *cell) gainsByAsking(m, peer *monitor) bool {
 	last := m.gate.answers[peer.id]
 	next := peer.standing()
 	repeats := !last.repeated && m.gate.Repeats(m.standing())
-	if (c.left.admissions > 0 || c.moved()) && (next.Refilling != last.Refilling || next.Roster != last.Roster) {
+	if (c.left.admissions > 0 || c.moved() || m.refilling) && next.Refilling != last.Refilling {
+		return true
+	}
+	if (c.left.admissions > 0 || c.moved()) && next.Roster != last.Roster {
 		return true
 	}
 	return repeats || next.Last.Before(last.Last) || next.Roster.Last != last.Roster.Last || next.Blank != last.Blank

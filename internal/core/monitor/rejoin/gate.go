@@ -173,8 +173,9 @@ func (g *Gate) enough(own Standing, counts func(answer) bool) bool {
 		}
 		heard++
 		used = used || a.Used
-		// Two blank disks in a cell that is not new may have been the only two with an entry.
-		if own.Blank && a.Blank {
+		// Two disks that are known to have lost something may have been the only two with an entry. That an earlier
+		// instance was admitted shows nothing, since the floor which stood in for its log has gone with it.
+		if own.Refilling && a.Refilling {
 			continue
 		}
 		if !g.Member(ID(peer), own) {

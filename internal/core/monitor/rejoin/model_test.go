@@ -40,6 +40,7 @@ var models = []model{
 	{"three-replacing", false, 3, replacing, budget{elections: 1, writes: 1}},
 	{"three-after-a-replacement", false, 3, afterReplacement, budget{elections: 1, rollbacks: 1}},
 	{"four", false, 4, serving, budget{elections: 1, writes: 1, rollbacks: 1, backups: 1}},
+	{"four-after-two-losses", false, 4, afterAnUnfilledAdmission, budget{elections: 1}},
 	{"five", false, 5, serving, budget{elections: 1, rollbacks: 1, backups: 1}},
 	{"five-after-a-crash", false, 5, afterForgetting, budget{elections: 1}},
 
@@ -56,6 +57,7 @@ var models = []model{
 	{"deep-four-replacing", true, 4, replacing, budget{elections: 1, writes: 1}},
 	{"deep-five-replacing", true, 5, replacing, budget{elections: 1}},
 	{"deep-five-admitting", true, 5, serving, budget{elections: 1, rollbacks: 1, admissions: 1}},
+	{"deep-four-after-two-losses", true, 4, afterTwoLosses, budget{elections: 1, rollbacks: 1}},
 	{"deep-four", true, 4, serving, budget{elections: 2, rollbacks: 1, backups: 1}},
 	{"deep-four-with-two-rollbacks", true, 4, serving, budget{elections: 1, writes: 1, rollbacks: 2, backups: 1}},
 	{"deep-five", true, 5, serving, budget{elections: 1, writes: 1, rollbacks: 1, backups: 1}},
@@ -180,6 +182,32 @@ func afterForgetting(c *cell, l *monitor) {
 		}
 	}
 	c.restart(c.monitors[3], nil, true)
+}
+
+// afterTwoLosses has a write committed without the fourth monitor, and the first two then lose their disks.
+func afterTwoLosses(c *cell, l *monitor) {
+	serving(c, l)
+	l.propose(write, Change{})
+	l.save()
+	for _, f := range c.all()[:3] {
+		if f != l {
+			c.replicate(l, f, l.log.length, true)
+		}
+	}
+	for _, m := range c.all()[:2] {
+		c.restart(m, &emptyDisk, false)
+	}
+}
+
+// afterAnUnfilledAdmission goes on until the first has been admitted, and has restarted with its log still empty.
+func afterAnUnfilledAdmission(c *cell, l *monitor) {
+	afterTwoLosses(c, l)
+	for range 2 {
+		for _, peer := range c.all()[2:] {
+			c.inquire(c.monitors[1], peer)
+		}
+	}
+	c.restart(c.monitors[1], nil, false)
 }
 
 func (c *cell) replicateToAll(l *monitor) {

@@ -29,6 +29,7 @@ var weakenings = []struct{ name, file, rule, weaker, model, violation string }{
 	{"two peers of four admit", "gate.go", "witnesses >= needed", "witnesses >= needed-1", "deep-five", lost + "|" + twoLeaders},
 	{"the first answers admit", "gate.go", "return a.repeated", "return a.heard", "three-with-a-crash", lost},
 	{"a cell begins while a disk is blank", "gate.go", "founders == g.monitors", "founders > 0", "three-new", wedged},
+	{"a monitor that is refilling is a witness", "gate.go", "own.Refilling && a.Refilling", "own.Blank && a.Blank", "four-after-two-losses", lost},
 	{"any log is fit", "gate.go", "return !last.Before(g.floor)", "return true", "three", lost},
 	{"the peers' terms are ignored", "gate.go", "term = max(term, a.Term)", "", "three-with-two-elections", twoLeaders},
 	{"the floor never falls", "gate.go", "if last.Before(g.floor) {", "if false {", "three-with-a-crash", wedged},

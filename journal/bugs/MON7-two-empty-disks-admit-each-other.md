@@ -1,0 +1,14 @@
+# MON7: two monitors with empty disks admit each other
+
+**Found by** independent testing of the monitors across partitions on 1270936f.
+
+**How it showed.** Of four monitors two lost their disks. One was admitted, and rebooted before any leader had filled its log. The two then admitted each other beside a stale third, and the cell denied a confirmed write.
+
+**Cause.** Only two *blank* disks were no witnesses for each other, and a saved admission made a disk count as not blank. The floor that stood in for the lost log was in memory alone. Half a log would have done the same.
+
+**Fix.** Two monitors that are *refilling* are no witnesses for each other. That mark is on the disk until the log has reached the floor.
+A refilling monitor stays a witness for one that has lost nothing. Otherwise three monitors could not come back from a power cut that took one disk.
+
+**Cost.** Two of three monitors that are both known to have lost something wait for an operator, as two blank ones did.
+
+**Tests.** The models `four-after-two-losses` and `deep-four-after-two-losses` in `rejoin.TestModel`. With the former rule both lose a committed entry.
