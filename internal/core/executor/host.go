@@ -125,6 +125,9 @@ func (h *Host) tellHead(monitor string, request *wire.HeadRequest) {
 		head.Hash = h.chain.hashes[h.chain.last]
 		head.Signature = h.chain.signature
 	}
+	if len(head.Signature) == 0 && head.Round == newest.GetRound() {
+		head.Signature = newest.Dating()
+	}
 	h.env.Send(monitor, &wire.Message{Body: &wire.Message_Head{Head: head}})
 }
 

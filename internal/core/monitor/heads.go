@@ -30,13 +30,15 @@ func (l *leader) HashOf(round uint64) []byte {
 	return nil
 }
 
-// Signed implements logcheck.Log. A signature from before a recovery does not count, or
-// a liar could hide a round from the recovery, and then stop the cell by showing it.
+// Replaces implements logcheck.Log. Without it a liar could also hide a round from the recovery, and then stop the cell by showing it.
+func (l *leader) Replaces(head *wire.Head) bool {
+	dated, _ := wire.SplitRoundSignature(head.Signature)
+	return len(head.Signature) > 0 && dated < l.state.RecoveredAt
+}
+
+// Signed implements logcheck.Log.
 func (l *leader) Signed(head *wire.Head) bool {
 	recoveredAt, signature := wire.SplitRoundSignature(head.Signature)
-	if recoveredAt < l.state.RecoveredAt {
-		return false
-	}
 	signed := wire.SignedRound(recoveredAt, head.Round, head.Hash)
 	signers := []*node.Peer{l.env.Self()}
 	for _, id := range l.peers() {

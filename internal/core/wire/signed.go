@@ -30,6 +30,10 @@ func SplitRoundSignature(kept []byte) (recoveredAt uint64, signature []byte) {
 	return binary.BigEndian.Uint64(kept), kept[timeBytes:]
 }
 
+// Dating stands in for the signature of a round that is known only from c. It has only the
+// leading time, which is c's own, and so tells whether the round is from before a recovery.
+func (c *Certificate) Dating() []byte { return Number(uint64(c.GetWallTime()) / 1e6) }
+
 // Signed returns the bytes that the signature of c covers.
 func (c *Certificate) Signed() []byte {
 	unsigned := proto.CloneOf(c)

@@ -38,6 +38,8 @@ type Log interface {
 	HashOf(round uint64) []byte
 	// Signed reports whether one of the monitors has signed a head.
 	Signed(*wire.Head) bool
+	// Replaces reports whether a head says that it is from before the recovery which began this log.
+	Replaces(*wire.Head) bool
 }
 
 // Check is one leader's comparison. It is a state machine without I/O.
@@ -133,12 +135,13 @@ func (c *Check) HearExecutor(executor string, head *wire.Head, log Log) {
 	c.waited = c.waited || c.variants(silent, claims, proves) < 2
 }
 
-// weigh gives the benefit of the doubt to a head that is older than all that is kept.
+// weigh gives the benefit of the doubt to a head that is older than all that is kept. One from before a recovery is older than all
+// of this log. Its rounds were given up, so it makes no claim that a liar could second, and its warden keeps a store that has them.
 func weigh(head *wire.Head, log Log) verdict {
 	hash := log.HashOf(head.Round)
 	forked := head.Round > 0 && hash != nil && !bytes.Equal(hash, head.Hash)
 	switch {
-	case head.Round <= log.LastRound() && !forked:
+	case head.Round <= log.LastRound() && !forked, log.Replaces(head):
 		return confirms
 	case log.Signed(head):
 		return proves

@@ -24,6 +24,8 @@ func (log) HashOf(round uint64) []byte {
 
 func (log) Signed(head *wire.Head) bool { return head.Signature != nil }
 
+func (log) Replaces(*wire.Head) bool { return false }
+
 var (
 	current = &wire.Head{Nonce: nonce, Round: 100, Hash: wire.Number(100)}
 	behind  = &wire.Head{Nonce: nonce, Round: 95, Hash: wire.Number(95)}
