@@ -45,7 +45,7 @@ func (c *Client) Audit(ctx context.Context, cell int) (*meta.Audit, error) {
 	}
 	reply, err := k.do(ctx, nil, &meta.Request{Op: meta.OpAudit})
 	switch {
-	case errors.Is(err, meta.Invalid):
+	case errors.Is(err, ErrOlderRules):
 		return new(meta.Audit), nil
 	case err != nil:
 		return nil, err

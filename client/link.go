@@ -36,6 +36,7 @@ type link struct {
 	cancel context.CancelFunc
 
 	// The cell's lock guards the rest.
+	rules    linkRules
 	inFlight int
 	sending  bool
 	// givenUp counts the replies that it still owes to calls which waited all their patience for their first.

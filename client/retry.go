@@ -32,7 +32,8 @@ var errDefaultLeft = fmt.Errorf("%w: the directory has a default retention of an
 
 // answered handles the reply to a call's attempt.
 func (c *cell) answered(k *call, reply string) {
-	k.link.inFlight--
+	l := k.link
+	l.inFlight--
 	k.link = nil
 	code := meta.Code(reply[0])
 	if !code.Refused() && code != meta.OutcomeUnknown {
@@ -40,8 +41,7 @@ func (c *cell) answered(k *call, reply string) {
 		c.client.latest.Store(c)
 	}
 	if code == meta.Invalid && k.needs > meta.OldestRules {
-		// That answer left no retry record, so an earlier attempt may yet be ordered after a switch.
-		c.fail(k, fmt.Errorf("%w: the request needs rules %d, and the cell may still follow older ones; see `ledgerline status`", code, k.needs))
+		c.explainInvalid(k, l)
 		return
 	}
 	switch code {
@@ -64,6 +64,7 @@ func (c *cell) answered(k *call, reply string) {
 		k.unresolved = k.unresolved && k.op != meta.OpKeepAlive
 		c.fail(k, code)
 	case meta.OK:
+		l.rules.noteAccepted(k.needs)
 		c.credit = min(c.credit+1, maxCredit)
 		c.end(k, reply, nil)
 	default:

@@ -50,7 +50,7 @@ func (b *Bulk) RootHistory(ctx context.Context, cell int) (root meta.Attr, histo
 		}
 		root = stat.Attr
 		usage, err := k.do(ctx, nil, &meta.Request{Op: meta.OpUsage, Flags: meta.WithHistory})
-		if errors.Is(err, meta.Invalid) { // which is how rules 7 answer that flag
+		if errors.Is(err, ErrOlderRules) {
 			return nil
 		}
 		if err == nil {

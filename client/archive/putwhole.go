@@ -23,7 +23,7 @@ func (p *putter) learnRules(e *placing) error {
 		return nil
 	}
 	_, err := p.bulk.Do(p.ctx, &meta.Request{Op: meta.OpUsage, At: e.in.attr.Inode, Flags: meta.WithHistory | e.Weight()})
-	if errors.Is(err, meta.Invalid) { // which is how rules 7 answer that flag
+	if errors.Is(err, client.ErrOlderRules) {
 		return nil
 	}
 	if err == nil {

@@ -58,7 +58,7 @@ func follow(ctx context.Context, c *client.Client, top *Entry) (*follower, error
 		}
 		moves, err := f.read(ctx, cell, math.MaxUint64, 1)
 		switch {
-		case errors.Is(err, meta.Invalid):
+		case errors.Is(err, client.ErrOlderRules):
 			f.gap = ErrOldRules
 		case err != nil:
 			return nil, err

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"ledgerline/client"
 	"ledgerline/client/archive"
 	"ledgerline/client/walk"
 	"ledgerline/internal/daemon/pki"
@@ -35,7 +36,7 @@ func checkReceiptPossible(in *invocation, file, remote string) error {
 		return advised{fmt.Errorf("%w: a receipt is one cell's, and the root is in several; deposit into a directory", meta.Invalid)}
 	}
 	_, err = in.Do(in.ctx, &meta.Request{Op: meta.OpStat, Flags: meta.NoLocator})
-	if errors.Is(err, meta.Invalid) {
+	if errors.Is(err, client.ErrOlderRules) {
 		return advised{fmt.Errorf("%w: a receipt needs rules 8; an administrator must run `ledgerline switch-rules 8`", err)}
 	}
 	return nil

@@ -20,6 +20,10 @@ func (l *leader) submitted(gateway string, submission *wire.Submission) {
 		l.refuse(wire.Refusal_NOT_LEADER, submission.Bundles)
 		return
 	}
+	if l.lacksRules(gateway) {
+		l.refuse(wire.Refusal_NO_MAJORITY, submission.Bundles)
+		return
+	}
 	l.admitFrom(gateway, submission)
 }
 

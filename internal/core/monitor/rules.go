@@ -91,4 +91,5 @@ func (l *leader) describeRules(view *wire.View) {
 		attested = min(attested, wire.RulesOf(l.state)+1) // no switch skips a version
 	}
 	view.AttestedRules = uint32(attested)
+	l.describeOldGateways(view)
 }

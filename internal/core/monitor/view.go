@@ -46,6 +46,9 @@ func (l *leader) announce(withHistory bool) {
 		history.GetHistory().Eras = slices.Clone(l.state.Eras)
 	}
 	for _, gateway := range l.cell.Gateways {
+		if l.lacksRules(gateway) {
+			continue
+		}
 		if withHistory {
 			l.env.Send(gateway, history)
 		}

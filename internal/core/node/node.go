@@ -11,6 +11,7 @@ import (
 
 	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/wire"
+	"ledgerline/meta"
 )
 
 // Tick is how often an actor's Tick is called.
@@ -38,6 +39,8 @@ type Peer struct {
 	Certificate []byte // DER, followed by its deputy's if it has one
 	// Unplaced says that the peer called, and that nobody has answered at its address. So it may be a twin.
 	Unplaced bool
+	// LastRules, unless 0, are the newest that its release has. They are set if its gateways would serve a cell of newer ones.
+	LastRules meta.Rules
 }
 
 // Cell is what every node knows of its cell from the start.

@@ -36,7 +36,6 @@ import (
 	"ledgerline/internal/core/revocation"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/pki"
-	"ledgerline/meta"
 )
 
 const (
@@ -205,8 +204,8 @@ func (g *gateway) Receive(from *node.Peer, m *wire.Message) {
 		g.holders.hear(from, n, g.Ticks())
 	}
 	if view, history, _ := g.View(); view != nil && view == m.GetView() {
-		if view.Rules != 0 && wire.RulesOf(view) < meta.OldestRules {
-			g.fail(node.CheckRules(wire.RulesOf(view))) // it has no folder that would have told it
+		if err := node.CheckRules(wire.RulesOf(view)); view.Rules != 0 && err != nil {
+			g.fail(err) // it has no folder that would have told it
 		}
 		if view.Term != former.GetTerm() {
 			g.holders.recalls.Forget()

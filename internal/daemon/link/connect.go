@@ -100,6 +100,7 @@ func (m *Mesh) establish(ctx context.Context, socket *socket, secure *tls.Conn, 
 		identity.Certificate = slices.Concat(identity.Certificate, issuer.Raw)
 	}
 	identity.Unplaced = !placed
+	identity.LastRules = lastRules[spoken.version]
 	p := m.peer(identity.ID)
 	c := newConn(ctx, m, identity, p.meters, socket, secure, spoken)
 	if err := p.adopt(c); err != nil {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"ledgerline/client"
 	"ledgerline/meta"
 )
 
@@ -12,7 +13,7 @@ import (
 // has been saved without Abandon. Each request tries rules 8 first, so the cell may switch at any moment.
 
 // lacksRules8 is for the answer to a request that is valid but for such a flag.
-func lacksRules8(err error) bool { return errors.Is(err, meta.Invalid) }
+func lacksRules8(err error) bool { return errors.Is(err, client.ErrOlderRules) }
 
 // followsRules7 asks a file's cell. The answer may be out of date at once.
 func (fs *filesystem) followsRules7(n *node) (bool, error) {

@@ -1,0 +1,87 @@
+package client_test
+
+import (
+	"errors"
+	"sync"
+	"testing"
+
+	"ledgerline/client"
+	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/meta"
+)
+
+func TestOnlyACellOfOlderRulesHasNoHistory(t *testing.T) {
+	cell := gatewaytest.StartUnder(t, 1, meta.Rules7)
+	c := dial(t, cell, ample)
+	_, history, err := c.Bulk().RootHistory(t.Context(), 0)
+	if history != nil || err != nil {
+		t.Errorf("under rules 7: %v, %v", history, err)
+	}
+	cell.Follow(meta.Rules8)
+	_, history, err = c.Bulk().RootHistory(t.Context(), 0)
+	if history == nil || err != nil {
+		t.Errorf("after the switch: %v, %v", history, err)
+	}
+}
+
+// A gateway of an older release answers so, whatever the cell's rules are.
+func TestInvalidIsNotTakenForOlderRules(t *testing.T) {
+	cell := gatewaytest.Start(t, 1)
+	cell.DecideWithCaches(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		for i := range calls {
+			if calls[i].Needs() > meta.Rules7 {
+				calls[i].Request = meta.Request{Op: meta.OpReadlink} // the root is no symlink
+			}
+		}
+		return gatewaytest.Answered
+	})
+	c := dial(t, cell, ample)
+	_, _, ofHistory := c.Bulk().RootHistory(t.Context(), 0)
+	for _, err := range []error{ofHistory, errorOf(c.Audit(t.Context(), 0))} {
+		if !errors.Is(err, meta.Invalid) || errors.Is(err, client.ErrOlderRules) {
+			t.Errorf("got %v", err)
+		}
+	}
+}
+
+func TestARequestThatMeetsTheSwitchIsSentAgain(t *testing.T) {
+	cell := gatewaytest.Start(t, 1)
+	var first sync.Once
+	cell.DecideWithCaches(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		if calls[0].Op == meta.OpAudit {
+			first.Do(func() { calls[0].Request = meta.Request{Op: meta.OpReadlink} })
+		}
+		return gatewaytest.Answered
+	})
+	must(dial(t, cell, ample).Do(t.Context(), &meta.Request{Op: meta.OpAudit}))
+}
+
+func TestASessionThatSendsUnansweredGivesUpNoWriteThatIsUnderWay(t *testing.T) {
+	cell := gatewaytest.Start(t, 1)
+	s := must(dial(t, cell, ample).OpenSession(t.Context(), ample))
+	s.SendUnanswered()
+	seen := 0
+	cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		for _, call := range calls {
+			if call.Op == meta.OpNonce && call.Unanswered == 0 {
+				t.Errorf("write %d came without the field", call.ID)
+			}
+			seen++
+			if seen%7 == 1 {
+				return gatewaytest.NoMajority // so later writes overtake it
+			}
+		}
+		return gatewaytest.Answered
+	})
+	var writers sync.WaitGroup
+	for range 3 {
+		writers.Go(func() {
+			for range 10 {
+				if _, err := s.Do(t.Context(), &meta.Request{Op: meta.OpNonce}); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	writers.Wait()
+}

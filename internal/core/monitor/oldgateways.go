@@ -1,0 +1,26 @@
+package monitor
+
+import (
+	"fmt"
+
+	"ledgerline/internal/core/wire"
+)
+
+// A gateway that lacks the cell's rules would call valid requests invalid, and leave out what those rules have it check.
+// It has no folder that would stop it, and those of releases up to 0.7.0 do not end when a view names such rules. So
+// the leader sends them no view, which has them send their clients away, and orders nothing of theirs.
+
+func (l *leader) lacksRules(gateway string) bool {
+	peer := l.census.Of(gateway).Peer
+	return peer != nil && peer.LastRules != 0 && peer.LastRules < l.rules
+}
+
+// describeOldGateways goes by the links, since a warden of such a release finds nothing wrong with its gateway.
+func (l *leader) describeOldGateways(view *wire.View) {
+	for _, member := range view.Members {
+		if member.Role == wire.Member_SERVING && l.lacksRules(member.Id) {
+			member.Role = wire.Member_DOWN
+			view.Alarms = append(view.Alarms, fmt.Sprintf("%s needs another release installed: it lacks rules %d, and is not served", member.Id, l.rules))
+		}
+	}
+}
