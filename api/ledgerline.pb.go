@@ -499,9 +499,14 @@ func (x *FollowClockRequest) GetMonitor() string {
 
 type AdmitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// As AdmitAcceptingLoss, and otherwise as Admit.
-	AcceptLoss    bool             `protobuf:"varint,1,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
-	Revocations   []*RevokeRequest `protobuf:"bytes,2,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	// Go on even if the monitors cannot show that they have forgotten nothing. It counts only with authority_signature.
+	AcceptLoss  bool             `protobuf:"varint,1,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
+	Revocations []*RevokeRequest `protobuf:"bytes,2,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	// What is lost may be the caller's own revocation, so the cluster's authority must vouch for her. It signs "ledgerline accept loss "
+	// and her certificate's serial number, as `ledgerline cert list` shows it.
+	AuthoritySignature []byte `protobuf:"bytes,3,opt,name=authority_signature,json=authoritySignature,proto3" json:"authority_signature,omitempty"`
+	// How many revocations have gone ahead by StageRevocations. If the connection lacks them, the call is refused.
+	Staged        uint32 `protobuf:"varint,4,opt,name=staged,proto3" json:"staged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -548,6 +553,20 @@ func (x *AdmitRequest) GetRevocations() []*RevokeRequest {
 		return x.Revocations
 	}
 	return nil
+}
+
+func (x *AdmitRequest) GetAuthoritySignature() []byte {
+	if x != nil {
+		return x.AuthoritySignature
+	}
+	return nil
+}
+
+func (x *AdmitRequest) GetStaged() uint32 {
+	if x != nil {
+		return x.Staged
+	}
+	return 0
 }
 
 type RevokeRequest struct {
@@ -6249,11 +6268,13 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\bexecutor\x18\x01 \x01(\tR\bexecutor\x12\x1b\n" +
 	"\bdistrust\x18\xb4\x01 \x01(\bR\bdistrust\".\n" +
 	"\x12FollowClockRequest\x12\x18\n" +
-	"\amonitor\x18\x01 \x01(\tR\amonitor\"o\n" +
+	"\amonitor\x18\x01 \x01(\tR\amonitor\"\xb8\x01\n" +
 	"\fAdmitRequest\x12\x1f\n" +
 	"\vaccept_loss\x18\x01 \x01(\bR\n" +
 	"acceptLoss\x12>\n" +
-	"\vrevocations\x18\x02 \x03(\v2\x1c.ledgerline.v1.RevokeRequestR\vrevocations\"r\n" +
+	"\vrevocations\x18\x02 \x03(\v2\x1c.ledgerline.v1.RevokeRequestR\vrevocations\x12/\n" +
+	"\x13authority_signature\x18\x03 \x01(\fR\x12authoritySignature\x12\x16\n" +
+	"\x06staged\x18\x04 \x01(\rR\x06staged\"r\n" +
 	"\rRevokeRequest\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
@@ -6982,7 +7003,8 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\x05Renew\x12\x1b.ledgerline.v1.RenewRequest\x1a\x14.ledgerline.v1.Lease\x12@\n" +
 	"\aRelease\x12\x1d.ledgerline.v1.ReleaseRequest\x1a\x16.google.protobuf.Empty\x12H\n" +
 	"\bGetLease\x12\x1e.ledgerline.v1.GetLeaseRequest\x1a\x1c.ledgerline.v1.GetLeaseReply\x12:\n" +
-	"\bPipeline\x12\x14.ledgerline.v1.Frame\x1a\x14.ledgerline.v1.Frame(\x010\x012\xd3\t\n" +
+	"\bPipeline\x12\x14.ledgerline.v1.Frame\x1a\x14.ledgerline.v1.Frame(\x010\x012\x9c\n" +
+	"\n" +
 	"\x04Cell\x12;\n" +
 	"\x06Status\x12\x16.google.protobuf.Empty\x1a\x19.ledgerline.v1.CellStatus\x12E\n" +
 	"\aLineage\x12\x1d.ledgerline.v1.LineageRequest\x1a\x1b.ledgerline.v1.LineageReply\x12?\n" +
@@ -6995,7 +7017,8 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\vFollowClock\x12!.ledgerline.v1.FollowClockRequest\x1a\x16.google.protobuf.Empty\x127\n" +
 	"\x05Admit\x12\x16.google.protobuf.Empty\x1a\x16.google.protobuf.Empty\x12D\n" +
 	"\x12AdmitAcceptingLoss\x12\x16.google.protobuf.Empty\x1a\x16.google.protobuf.Empty\x12D\n" +
-	"\rAdmitRevoking\x12\x1b.ledgerline.v1.AdmitRequest\x1a\x16.google.protobuf.Empty\x12>\n" +
+	"\rAdmitRevoking\x12\x1b.ledgerline.v1.AdmitRequest\x1a\x16.google.protobuf.Empty\x12G\n" +
+	"\x10StageRevocations\x12\x1b.ledgerline.v1.AdmitRequest\x1a\x16.google.protobuf.Empty\x12>\n" +
 	"\x06Revoke\x12\x1c.ledgerline.v1.RevokeRequest\x1a\x16.google.protobuf.Empty\x12H\n" +
 	"\vSwitchRules\x12!.ledgerline.v1.SwitchRulesRequest\x1a\x16.google.protobuf.Empty\x12K\n" +
 	"\tCopyRange\x12\x1f.ledgerline.v1.CopyRangeRequest\x1a\x1d.ledgerline.v1.CopyRangeReply\x12Q\n" +
@@ -7210,75 +7233,77 @@ var file_api_ledgerline_proto_depIdxs = []int32{
 	70,  // 113: ledgerline.v1.Cell.Admit:input_type -> google.protobuf.Empty
 	70,  // 114: ledgerline.v1.Cell.AdmitAcceptingLoss:input_type -> google.protobuf.Empty
 	8,   // 115: ledgerline.v1.Cell.AdmitRevoking:input_type -> ledgerline.v1.AdmitRequest
-	9,   // 116: ledgerline.v1.Cell.Revoke:input_type -> ledgerline.v1.RevokeRequest
-	10,  // 117: ledgerline.v1.Cell.SwitchRules:input_type -> ledgerline.v1.SwitchRulesRequest
-	11,  // 118: ledgerline.v1.Cell.CopyRange:input_type -> ledgerline.v1.CopyRangeRequest
-	14,  // 119: ledgerline.v1.Cell.CopyChanges:input_type -> ledgerline.v1.CopyChangesRequest
-	16,  // 120: ledgerline.v1.Cell.PauseWrites:input_type -> ledgerline.v1.PauseWritesRequest
-	17,  // 121: ledgerline.v1.Cell.ResumeWrites:input_type -> ledgerline.v1.Pause
-	19,  // 122: ledgerline.v1.Metadata.Stat:output_type -> ledgerline.v1.Attr
-	22,  // 123: ledgerline.v1.Metadata.Readlink:output_type -> ledgerline.v1.ReadlinkReply
-	24,  // 124: ledgerline.v1.Metadata.List:output_type -> ledgerline.v1.ListReply
-	28,  // 125: ledgerline.v1.Metadata.GetXattr:output_type -> ledgerline.v1.ValueReply
-	29,  // 126: ledgerline.v1.Metadata.ListXattr:output_type -> ledgerline.v1.ListXattrReply
-	19,  // 127: ledgerline.v1.Metadata.Create:output_type -> ledgerline.v1.Attr
-	19,  // 128: ledgerline.v1.Metadata.Mkdir:output_type -> ledgerline.v1.Attr
-	19,  // 129: ledgerline.v1.Metadata.Mknod:output_type -> ledgerline.v1.Attr
-	19,  // 130: ledgerline.v1.Metadata.Symlink:output_type -> ledgerline.v1.Attr
-	19,  // 131: ledgerline.v1.Metadata.Link:output_type -> ledgerline.v1.Attr
-	70,  // 132: ledgerline.v1.Metadata.Unlink:output_type -> google.protobuf.Empty
-	70,  // 133: ledgerline.v1.Metadata.Rmdir:output_type -> google.protobuf.Empty
-	70,  // 134: ledgerline.v1.Metadata.Rename:output_type -> google.protobuf.Empty
-	19,  // 135: ledgerline.v1.Metadata.SetAttr:output_type -> ledgerline.v1.Attr
-	19,  // 136: ledgerline.v1.Metadata.SetXattr:output_type -> ledgerline.v1.Attr
-	19,  // 137: ledgerline.v1.Metadata.RemoveXattr:output_type -> ledgerline.v1.Attr
-	19,  // 138: ledgerline.v1.Metadata.Retain:output_type -> ledgerline.v1.Attr
-	19,  // 139: ledgerline.v1.Metadata.Hold:output_type -> ledgerline.v1.Attr
-	19,  // 140: ledgerline.v1.Metadata.Unhold:output_type -> ledgerline.v1.Attr
-	44,  // 141: ledgerline.v1.Metadata.Usage:output_type -> ledgerline.v1.UsageReply
-	19,  // 142: ledgerline.v1.Metadata.MakeVault:output_type -> ledgerline.v1.Attr
-	70,  // 143: ledgerline.v1.Metadata.SetQuota:output_type -> google.protobuf.Empty
-	70,  // 144: ledgerline.v1.Metadata.SetUsage:output_type -> google.protobuf.Empty
-	70,  // 145: ledgerline.v1.Metadata.SetShares:output_type -> google.protobuf.Empty
-	70,  // 146: ledgerline.v1.Metadata.SetLongestTerm:output_type -> google.protobuf.Empty
-	55,  // 147: ledgerline.v1.Metadata.EndSessions:output_type -> ledgerline.v1.EndSessionsReply
-	42,  // 148: ledgerline.v1.Metadata.Watch:output_type -> ledgerline.v1.ChangesReply
-	42,  // 149: ledgerline.v1.Metadata.Changes:output_type -> ledgerline.v1.ChangesReply
-	70,  // 150: ledgerline.v1.Metadata.Unwatch:output_type -> google.protobuf.Empty
-	47,  // 151: ledgerline.v1.Metadata.Arrivals:output_type -> ledgerline.v1.ArrivalsReply
-	57,  // 152: ledgerline.v1.Metadata.OpenSession:output_type -> ledgerline.v1.OpenSessionReply
-	70,  // 153: ledgerline.v1.Metadata.KeepAlive:output_type -> google.protobuf.Empty
-	70,  // 154: ledgerline.v1.Metadata.CloseSession:output_type -> google.protobuf.Empty
-	60,  // 155: ledgerline.v1.Metadata.Open:output_type -> ledgerline.v1.OpenReply
-	70,  // 156: ledgerline.v1.Metadata.Close:output_type -> google.protobuf.Empty
-	60,  // 157: ledgerline.v1.Metadata.CreateOpen:output_type -> ledgerline.v1.OpenReply
-	19,  // 158: ledgerline.v1.Metadata.SetAttrClose:output_type -> ledgerline.v1.Attr
-	28,  // 159: ledgerline.v1.Metadata.Nonce:output_type -> ledgerline.v1.ValueReply
-	20,  // 160: ledgerline.v1.Metadata.Acquire:output_type -> ledgerline.v1.Lease
-	20,  // 161: ledgerline.v1.Metadata.Renew:output_type -> ledgerline.v1.Lease
-	70,  // 162: ledgerline.v1.Metadata.Release:output_type -> google.protobuf.Empty
-	68,  // 163: ledgerline.v1.Metadata.GetLease:output_type -> ledgerline.v1.GetLeaseReply
-	5,   // 164: ledgerline.v1.Metadata.Pipeline:output_type -> ledgerline.v1.Frame
-	72,  // 165: ledgerline.v1.Cell.Status:output_type -> ledgerline.v1.CellStatus
-	73,  // 166: ledgerline.v1.Cell.Lineage:output_type -> ledgerline.v1.LineageReply
-	70,  // 167: ledgerline.v1.Cell.Eject:output_type -> google.protobuf.Empty
-	70,  // 168: ledgerline.v1.Cell.Rebuild:output_type -> google.protobuf.Empty
-	70,  // 169: ledgerline.v1.Cell.Trust:output_type -> google.protobuf.Empty
-	70,  // 170: ledgerline.v1.Cell.Rotate:output_type -> google.protobuf.Empty
-	70,  // 171: ledgerline.v1.Cell.ClearQuarantine:output_type -> google.protobuf.Empty
-	70,  // 172: ledgerline.v1.Cell.AcceptClocks:output_type -> google.protobuf.Empty
-	70,  // 173: ledgerline.v1.Cell.FollowClock:output_type -> google.protobuf.Empty
-	70,  // 174: ledgerline.v1.Cell.Admit:output_type -> google.protobuf.Empty
-	70,  // 175: ledgerline.v1.Cell.AdmitAcceptingLoss:output_type -> google.protobuf.Empty
-	70,  // 176: ledgerline.v1.Cell.AdmitRevoking:output_type -> google.protobuf.Empty
-	70,  // 177: ledgerline.v1.Cell.Revoke:output_type -> google.protobuf.Empty
-	70,  // 178: ledgerline.v1.Cell.SwitchRules:output_type -> google.protobuf.Empty
-	12,  // 179: ledgerline.v1.Cell.CopyRange:output_type -> ledgerline.v1.CopyRangeReply
-	15,  // 180: ledgerline.v1.Cell.CopyChanges:output_type -> ledgerline.v1.CopyChangesReply
-	17,  // 181: ledgerline.v1.Cell.PauseWrites:output_type -> ledgerline.v1.Pause
-	70,  // 182: ledgerline.v1.Cell.ResumeWrites:output_type -> google.protobuf.Empty
-	122, // [122:183] is the sub-list for method output_type
-	61,  // [61:122] is the sub-list for method input_type
+	8,   // 116: ledgerline.v1.Cell.StageRevocations:input_type -> ledgerline.v1.AdmitRequest
+	9,   // 117: ledgerline.v1.Cell.Revoke:input_type -> ledgerline.v1.RevokeRequest
+	10,  // 118: ledgerline.v1.Cell.SwitchRules:input_type -> ledgerline.v1.SwitchRulesRequest
+	11,  // 119: ledgerline.v1.Cell.CopyRange:input_type -> ledgerline.v1.CopyRangeRequest
+	14,  // 120: ledgerline.v1.Cell.CopyChanges:input_type -> ledgerline.v1.CopyChangesRequest
+	16,  // 121: ledgerline.v1.Cell.PauseWrites:input_type -> ledgerline.v1.PauseWritesRequest
+	17,  // 122: ledgerline.v1.Cell.ResumeWrites:input_type -> ledgerline.v1.Pause
+	19,  // 123: ledgerline.v1.Metadata.Stat:output_type -> ledgerline.v1.Attr
+	22,  // 124: ledgerline.v1.Metadata.Readlink:output_type -> ledgerline.v1.ReadlinkReply
+	24,  // 125: ledgerline.v1.Metadata.List:output_type -> ledgerline.v1.ListReply
+	28,  // 126: ledgerline.v1.Metadata.GetXattr:output_type -> ledgerline.v1.ValueReply
+	29,  // 127: ledgerline.v1.Metadata.ListXattr:output_type -> ledgerline.v1.ListXattrReply
+	19,  // 128: ledgerline.v1.Metadata.Create:output_type -> ledgerline.v1.Attr
+	19,  // 129: ledgerline.v1.Metadata.Mkdir:output_type -> ledgerline.v1.Attr
+	19,  // 130: ledgerline.v1.Metadata.Mknod:output_type -> ledgerline.v1.Attr
+	19,  // 131: ledgerline.v1.Metadata.Symlink:output_type -> ledgerline.v1.Attr
+	19,  // 132: ledgerline.v1.Metadata.Link:output_type -> ledgerline.v1.Attr
+	70,  // 133: ledgerline.v1.Metadata.Unlink:output_type -> google.protobuf.Empty
+	70,  // 134: ledgerline.v1.Metadata.Rmdir:output_type -> google.protobuf.Empty
+	70,  // 135: ledgerline.v1.Metadata.Rename:output_type -> google.protobuf.Empty
+	19,  // 136: ledgerline.v1.Metadata.SetAttr:output_type -> ledgerline.v1.Attr
+	19,  // 137: ledgerline.v1.Metadata.SetXattr:output_type -> ledgerline.v1.Attr
+	19,  // 138: ledgerline.v1.Metadata.RemoveXattr:output_type -> ledgerline.v1.Attr
+	19,  // 139: ledgerline.v1.Metadata.Retain:output_type -> ledgerline.v1.Attr
+	19,  // 140: ledgerline.v1.Metadata.Hold:output_type -> ledgerline.v1.Attr
+	19,  // 141: ledgerline.v1.Metadata.Unhold:output_type -> ledgerline.v1.Attr
+	44,  // 142: ledgerline.v1.Metadata.Usage:output_type -> ledgerline.v1.UsageReply
+	19,  // 143: ledgerline.v1.Metadata.MakeVault:output_type -> ledgerline.v1.Attr
+	70,  // 144: ledgerline.v1.Metadata.SetQuota:output_type -> google.protobuf.Empty
+	70,  // 145: ledgerline.v1.Metadata.SetUsage:output_type -> google.protobuf.Empty
+	70,  // 146: ledgerline.v1.Metadata.SetShares:output_type -> google.protobuf.Empty
+	70,  // 147: ledgerline.v1.Metadata.SetLongestTerm:output_type -> google.protobuf.Empty
+	55,  // 148: ledgerline.v1.Metadata.EndSessions:output_type -> ledgerline.v1.EndSessionsReply
+	42,  // 149: ledgerline.v1.Metadata.Watch:output_type -> ledgerline.v1.ChangesReply
+	42,  // 150: ledgerline.v1.Metadata.Changes:output_type -> ledgerline.v1.ChangesReply
+	70,  // 151: ledgerline.v1.Metadata.Unwatch:output_type -> google.protobuf.Empty
+	47,  // 152: ledgerline.v1.Metadata.Arrivals:output_type -> ledgerline.v1.ArrivalsReply
+	57,  // 153: ledgerline.v1.Metadata.OpenSession:output_type -> ledgerline.v1.OpenSessionReply
+	70,  // 154: ledgerline.v1.Metadata.KeepAlive:output_type -> google.protobuf.Empty
+	70,  // 155: ledgerline.v1.Metadata.CloseSession:output_type -> google.protobuf.Empty
+	60,  // 156: ledgerline.v1.Metadata.Open:output_type -> ledgerline.v1.OpenReply
+	70,  // 157: ledgerline.v1.Metadata.Close:output_type -> google.protobuf.Empty
+	60,  // 158: ledgerline.v1.Metadata.CreateOpen:output_type -> ledgerline.v1.OpenReply
+	19,  // 159: ledgerline.v1.Metadata.SetAttrClose:output_type -> ledgerline.v1.Attr
+	28,  // 160: ledgerline.v1.Metadata.Nonce:output_type -> ledgerline.v1.ValueReply
+	20,  // 161: ledgerline.v1.Metadata.Acquire:output_type -> ledgerline.v1.Lease
+	20,  // 162: ledgerline.v1.Metadata.Renew:output_type -> ledgerline.v1.Lease
+	70,  // 163: ledgerline.v1.Metadata.Release:output_type -> google.protobuf.Empty
+	68,  // 164: ledgerline.v1.Metadata.GetLease:output_type -> ledgerline.v1.GetLeaseReply
+	5,   // 165: ledgerline.v1.Metadata.Pipeline:output_type -> ledgerline.v1.Frame
+	72,  // 166: ledgerline.v1.Cell.Status:output_type -> ledgerline.v1.CellStatus
+	73,  // 167: ledgerline.v1.Cell.Lineage:output_type -> ledgerline.v1.LineageReply
+	70,  // 168: ledgerline.v1.Cell.Eject:output_type -> google.protobuf.Empty
+	70,  // 169: ledgerline.v1.Cell.Rebuild:output_type -> google.protobuf.Empty
+	70,  // 170: ledgerline.v1.Cell.Trust:output_type -> google.protobuf.Empty
+	70,  // 171: ledgerline.v1.Cell.Rotate:output_type -> google.protobuf.Empty
+	70,  // 172: ledgerline.v1.Cell.ClearQuarantine:output_type -> google.protobuf.Empty
+	70,  // 173: ledgerline.v1.Cell.AcceptClocks:output_type -> google.protobuf.Empty
+	70,  // 174: ledgerline.v1.Cell.FollowClock:output_type -> google.protobuf.Empty
+	70,  // 175: ledgerline.v1.Cell.Admit:output_type -> google.protobuf.Empty
+	70,  // 176: ledgerline.v1.Cell.AdmitAcceptingLoss:output_type -> google.protobuf.Empty
+	70,  // 177: ledgerline.v1.Cell.AdmitRevoking:output_type -> google.protobuf.Empty
+	70,  // 178: ledgerline.v1.Cell.StageRevocations:output_type -> google.protobuf.Empty
+	70,  // 179: ledgerline.v1.Cell.Revoke:output_type -> google.protobuf.Empty
+	70,  // 180: ledgerline.v1.Cell.SwitchRules:output_type -> google.protobuf.Empty
+	12,  // 181: ledgerline.v1.Cell.CopyRange:output_type -> ledgerline.v1.CopyRangeReply
+	15,  // 182: ledgerline.v1.Cell.CopyChanges:output_type -> ledgerline.v1.CopyChangesReply
+	17,  // 183: ledgerline.v1.Cell.PauseWrites:output_type -> ledgerline.v1.Pause
+	70,  // 184: ledgerline.v1.Cell.ResumeWrites:output_type -> google.protobuf.Empty
+	123, // [123:185] is the sub-list for method output_type
+	61,  // [61:123] is the sub-list for method input_type
 	61,  // [61:61] is the sub-list for extension type_name
 	61,  // [61:61] is the sub-list for extension extendee
 	0,   // [0:61] is the sub-list for field type_name

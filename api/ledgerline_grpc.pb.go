@@ -1808,6 +1808,7 @@ const (
 	Cell_Admit_FullMethodName              = "/ledgerline.v1.Cell/Admit"
 	Cell_AdmitAcceptingLoss_FullMethodName = "/ledgerline.v1.Cell/AdmitAcceptingLoss"
 	Cell_AdmitRevoking_FullMethodName      = "/ledgerline.v1.Cell/AdmitRevoking"
+	Cell_StageRevocations_FullMethodName   = "/ledgerline.v1.Cell/StageRevocations"
 	Cell_Revoke_FullMethodName             = "/ledgerline.v1.Cell/Revoke"
 	Cell_SwitchRules_FullMethodName        = "/ledgerline.v1.Cell/SwitchRules"
 	Cell_CopyRange_FullMethodName          = "/ledgerline.v1.Cell/CopyRange"
@@ -1841,10 +1842,12 @@ type CellClient interface {
 	FollowClock(ctx context.Context, in *FollowClockRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// Admit has monitors that wait for an absent one go on without it, if they can show that they have forgotten nothing.
 	Admit(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*emptypb.Empty, error)
-	// AdmitAcceptingLoss has them go on even if they cannot.
+	// AdmitAcceptingLoss is now as Admit. To go on even if they cannot takes the authority's word, and so AdmitRevoking.
 	AdmitAcceptingLoss(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*emptypb.Empty, error)
-	// AdmitRevoking is either of those, and has the cell repeat some revocations before it serves, in case it has lost them.
+	// AdmitRevoking is Admit that may accept a loss, and has the cell repeat some revocations before it serves, in case it has lost them.
 	AdmitRevoking(ctx context.Context, in *AdmitRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	// StageRevocations adds its revocations to those of the connection's next AdmitRevoking, for which they are too many.
+	StageRevocations(ctx context.Context, in *AdmitRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// Revoke bars a client's certificate from the cell for good, and closes its connections.
 	Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// SwitchRules has the cell follow newer rules, for good. It returns once that is committed.
@@ -1989,6 +1992,16 @@ func (c *cellClient) AdmitRevoking(ctx context.Context, in *AdmitRequest, opts .
 	return out, nil
 }
 
+func (c *cellClient) StageRevocations(ctx context.Context, in *AdmitRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, Cell_StageRevocations_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *cellClient) Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(emptypb.Empty)
@@ -2074,10 +2087,12 @@ type CellServer interface {
 	FollowClock(context.Context, *FollowClockRequest) (*emptypb.Empty, error)
 	// Admit has monitors that wait for an absent one go on without it, if they can show that they have forgotten nothing.
 	Admit(context.Context, *emptypb.Empty) (*emptypb.Empty, error)
-	// AdmitAcceptingLoss has them go on even if they cannot.
+	// AdmitAcceptingLoss is now as Admit. To go on even if they cannot takes the authority's word, and so AdmitRevoking.
 	AdmitAcceptingLoss(context.Context, *emptypb.Empty) (*emptypb.Empty, error)
-	// AdmitRevoking is either of those, and has the cell repeat some revocations before it serves, in case it has lost them.
+	// AdmitRevoking is Admit that may accept a loss, and has the cell repeat some revocations before it serves, in case it has lost them.
 	AdmitRevoking(context.Context, *AdmitRequest) (*emptypb.Empty, error)
+	// StageRevocations adds its revocations to those of the connection's next AdmitRevoking, for which they are too many.
+	StageRevocations(context.Context, *AdmitRequest) (*emptypb.Empty, error)
 	// Revoke bars a client's certificate from the cell for good, and closes its connections.
 	Revoke(context.Context, *RevokeRequest) (*emptypb.Empty, error)
 	// SwitchRules has the cell follow newer rules, for good. It returns once that is committed.
@@ -2137,6 +2152,9 @@ func (UnimplementedCellServer) AdmitAcceptingLoss(context.Context, *emptypb.Empt
 }
 func (UnimplementedCellServer) AdmitRevoking(context.Context, *AdmitRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method AdmitRevoking not implemented")
+}
+func (UnimplementedCellServer) StageRevocations(context.Context, *AdmitRequest) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method StageRevocations not implemented")
 }
 func (UnimplementedCellServer) Revoke(context.Context, *RevokeRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Revoke not implemented")
@@ -2393,6 +2411,24 @@ func _Cell_AdmitRevoking_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cell_StageRevocations_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AdmitRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CellServer).StageRevocations(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cell_StageRevocations_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CellServer).StageRevocations(ctx, req.(*AdmitRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Cell_Revoke_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RevokeRequest)
 	if err := dec(in); err != nil {
@@ -2555,6 +2591,10 @@ var Cell_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AdmitRevoking",
 			Handler:    _Cell_AdmitRevoking_Handler,
+		},
+		{
+			MethodName: "StageRevocations",
+			Handler:    _Cell_StageRevocations_Handler,
 		},
 		{
 			MethodName: "Revoke",

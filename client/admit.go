@@ -21,6 +21,8 @@ const (
 	// consentPatience lets the monitors that have taken the word elect one, if they are enough without one that refuses.
 	consentPatience = 3 * time.Second
 	admitPause      = 250 * time.Millisecond
+	// revocationsAtOnce fit in a message, even with the longest names.
+	revocationsAtOnce = api.MaxFrameBytes / 512
 )
 
 // Admit has monitors that wait for an absent one go on without it. It succeeds once the cell has a leader.
@@ -29,16 +31,22 @@ func (a Admin) Admit(ctx context.Context) error {
 	return admission{a, api.CellClient.Admit}.give(ctx)
 }
 
-// AdmitAcceptingLoss is Admit without that proof. If a disk was rolled back, confirmed writes may be lost.
+// AdmitAcceptingLoss is Admit without that proof at a gateway of release 0.7.0 or earlier, and otherwise the same as Admit.
+// What is lost may be the caller's own revocation, so use AdmitRevoking with the authority's signature.
 func (a Admin) AdmitAcceptingLoss(ctx context.Context) error {
 	return admission{a, api.CellClient.AdmitAcceptingLoss}.give(ctx)
 }
 
-// AdmitRevoking is Admit or AdmitAcceptingLoss with revocations that the cell may have lost. It has them again before it serves.
+// AdmitRevoking is Admit with any number of revocations that the cell may have lost. It has them again before it serves.
+// If the request accepts a loss and a disk was rolled back, confirmed writes may be lost.
 // Nodes of release 0.6.0 leave them out, so during an upgrade repeat them afterwards.
 func (a Admin) AdmitRevoking(ctx context.Context, request *api.AdmitRequest) error {
 	return admission{a, func(to api.CellClient, ctx context.Context, none *emptypb.Empty, options ...grpc.CallOption) (*emptypb.Empty, error) {
-		reply, err := to.AdmitRevoking(ctx, request, options...)
+		last, err := stageSurplus(ctx, to, request)
+		if err != nil {
+			return nil, err
+		}
+		reply, err := to.AdmitRevoking(ctx, last, options...)
 		switch {
 		case status.Code(err) != codes.Unimplemented:
 			return reply, err
@@ -49,13 +57,30 @@ func (a Admin) AdmitRevoking(ctx context.Context, request *api.AdmitRequest) err
 	}}.give(ctx)
 }
 
+// stageSurplus sends ahead the revocations for which one message has no room, and returns the request that is left.
+func stageSurplus(ctx context.Context, to api.CellClient, request *api.AdmitRequest) (*api.AdmitRequest, error) {
+	left := request.Revocations
+	var staged uint32
+	for len(left) > revocationsAtOnce {
+		_, err := to.StageRevocations(ctx, &api.AdmitRequest{Revocations: left[:revocationsAtOnce], Staged: staged})
+		if status.Code(err) == codes.Unimplemented {
+			break // a gateway of release 0.7.0 takes them if they fit
+		} else if err != nil {
+			return nil, err
+		}
+		left = left[revocationsAtOnce:]
+		staged += revocationsAtOnce
+	}
+	return &api.AdmitRequest{AcceptLoss: request.AcceptLoss, AuthoritySignature: request.AuthoritySignature, Revocations: left, Staged: staged}, nil
+}
+
 // admission is an operator's word, of either kind.
 type admission struct {
 	Admin
 	call func(api.CellClient, context.Context, *emptypb.Empty, ...grpc.CallOption) (*emptypb.Empty, error)
 }
 
-// asksForConsent reports whether a refusal is one that only AdmitAcceptingLoss overcomes.
+// asksForConsent reports whether a refusal is one that only the acceptance of a loss overcomes.
 func asksForConsent(err error) bool {
 	return err != nil && strings.Contains(err.Error(), "--accept-loss")
 }
@@ -119,4 +144,10 @@ func (a admission) admitAt(ctx context.Context, gateway int) error {
 	return a.orderAt(ctx, gateway, func(ctx context.Context, to api.CellClient) (any, error) {
 		return a.call(to, ctx, new(emptypb.Empty))
 	})
+}
+
+// Standing returns the cell's rules and time of day, as a gateway has last heard them.
+func (a Admin) Standing(ctx context.Context) (meta.Rules, time.Time, error) {
+	heard, _, err := a.cell.survey(ctx)
+	return meta.Rules(heard.GetRules()), heard.GetWallTime().AsTime(), err
 }

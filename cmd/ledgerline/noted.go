@@ -9,6 +9,7 @@ import (
 	"ledgerline/api"
 	"ledgerline/client"
 	"ledgerline/internal/core/revocation"
+	"ledgerline/meta"
 )
 
 const (
@@ -37,9 +38,33 @@ func (r *register) noted() (noted []*api.RevokeRequest, err error) {
 	return noted, err
 }
 
-// unexpired leaves out the revocations whose certificates nobody can use now. The notes are never thinned, and a request's size is bounded.
-func unexpired(requests []*api.RevokeRequest) []*api.RevokeRequest {
-	return slices.DeleteFunc(slices.Clone(requests), func(r *api.RevokeRequest) bool { return r.Expires != 0 && r.Expires < time.Now().Unix() })
+// byExpiry sets apart the revocations whose certificates nobody can use at a time. The notes are never thinned, and a cell's list is bounded.
+func byExpiry(requests []*api.RevokeRequest, now time.Time) (unexpired, lapsed []*api.RevokeRequest) {
+	for _, r := range requests {
+		if r.Expires != 0 && r.Expires < now.Unix() {
+			lapsed = append(lapsed, r)
+		} else {
+			unexpired = append(unexpired, r)
+		}
+	}
+	return unexpired, lapsed
+}
+
+// confirmRevocations follows an admission, and returns once the cell has them on its seats' disks. It serves only once it has all
+// that were sent, so one of those shows that. Of the lapsed it needs those which this machine's clock has ended too early.
+func confirmRevocations(ctx context.Context, admin client.Admin, sent, lapsed []*api.RevokeRequest) error {
+	if len(sent)+len(lapsed) == 0 {
+		return nil
+	}
+	rules, wallTime, err := admin.Standing(ctx)
+	if err != nil {
+		return err
+	}
+	due, _ := byExpiry(lapsed, wallTime)
+	if rules >= meta.Rules8 { // until then a node of release 0.6.0 may have left them out
+		sent = sent[:min(len(sent), 1)]
+	}
+	return repeatRevocations(ctx, admin, slices.Concat(sent, due))
 }
 
 // repeatRevocations returns once a cell that has just got a leader has them on its seats' disks.

@@ -64,7 +64,9 @@ func (m *marked) WriteAt(p []byte, offset int64) (int, error) {
 // Receive implements node.Actor.
 func (m *marked) Receive(from *node.Peer, message *wire.Message) {
 	command := message.GetCommand()
-	if command.GetKind() == wire.Command_ADMIT && !command.AcceptLoss && !m.bars(command) {
+	// A gateway of an older release has not asked for the authority's word.
+	acceptsLoss := command.GetAcceptLoss() && !lacksRules(from, wire.RulesOf(m.state))
+	if command.GetKind() == wire.Command_ADMIT && !acceptsLoss && !m.bars(command) {
 		if doubt := m.doubt(); doubt != "" {
 			m.conclude(from.ID, command, fmt.Errorf("%s, so confirmed writes may be lost: bring back what is away, or go on with `ledgerline admit --accept-loss`", doubt))
 			return

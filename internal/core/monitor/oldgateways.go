@@ -3,7 +3,9 @@ package monitor
 import (
 	"fmt"
 
+	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
+	"ledgerline/meta"
 )
 
 // A gateway that lacks the cell's rules would call valid requests invalid, and leave out what those rules have it check.
@@ -11,8 +13,11 @@ import (
 // the leader sends them no view, which has them send their clients away, and orders nothing of theirs.
 
 func (l *leader) lacksRules(gateway string) bool {
-	peer := l.census.Of(gateway).Peer
-	return peer != nil && peer.LastRules != 0 && peer.LastRules < l.rules
+	return lacksRules(l.census.Of(gateway).Peer, l.rules)
+}
+
+func lacksRules(peer *node.Peer, rules meta.Rules) bool {
+	return peer != nil && peer.LastRules != 0 && peer.LastRules < rules
 }
 
 // describeOldGateways goes by the links, since a warden of such a release finds nothing wrong with its gateway.

@@ -53,26 +53,6 @@ func (s cellService) ClearQuarantine(ctx context.Context, _ *emptypb.Empty) (*em
 	return s.order(ctx, &wire.Command{Kind: wire.Command_CLEAR_QUARANTINE})
 }
 
-func (s cellService) Admit(ctx context.Context, _ *emptypb.Empty) (*emptypb.Empty, error) {
-	return s.order(ctx, &wire.Command{Kind: wire.Command_ADMIT})
-}
-
-func (s cellService) AdmitAcceptingLoss(ctx context.Context, _ *emptypb.Empty) (*emptypb.Empty, error) {
-	return s.order(ctx, &wire.Command{Kind: wire.Command_ADMIT, AcceptLoss: true})
-}
-
-func (s cellService) AdmitRevoking(ctx context.Context, in *api.AdmitRequest) (*emptypb.Empty, error) {
-	command := &wire.Command{Kind: wire.Command_ADMIT, AcceptLoss: in.AcceptLoss}
-	for _, request := range in.Revocations {
-		entries, err := entriesOf(request)
-		if err != nil {
-			return nil, api.StatusError(err)
-		}
-		command.Revoked = append(command.Revoked, entries...)
-	}
-	return s.order(ctx, command)
-}
-
 // Revoke returns only once the revocation is committed, and once two seats have
 // journaled it, so that it outlives the monitors' disks as a write does.
 func (s cellService) Revoke(ctx context.Context, in *api.RevokeRequest) (*emptypb.Empty, error) {

@@ -35,6 +35,7 @@ type identity struct {
 	// shown is the client's receipt, until that is known to be honoured (receipts.go).
 	shown       atomic.Pointer[api.Receipt]
 	isForgotten atomic.Bool
+	staged      staged
 
 	// These belong to the actor.
 	wasServed bool

@@ -16,6 +16,11 @@ func (a *Authority) Sign(message []byte) []byte {
 	return signature
 }
 
+// LossAcceptedBy is what the authority signs to let the bearer of a certificate admit monitors that may have lost rounds.
+func LossAcceptedBy(administrator *x509.Certificate) []byte {
+	return []byte("ledgerline accept loss " + Serial(administrator))
+}
+
 // AuthorityKey is a node.Key that accepts what the cluster's authority has signed, and nothing of a deputy's.
 type AuthorityKey Trust
 

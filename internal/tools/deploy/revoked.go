@@ -44,6 +44,15 @@ func (f Folder) Revoked() (entries []string, err error) {
 	return entries, nil
 }
 
+// LetAcceptLoss returns the authority's word for an administrator's admission. Only this folder knows of every revocation.
+func (f Folder) LetAcceptLoss(administrator *x509.Certificate) ([]byte, error) {
+	authority, err := f.authority()
+	if err != nil {
+		return nil, err
+	}
+	return authority.Sign(pki.LossAcceptedBy(administrator)), nil
+}
+
 // Superseded returns the folder's earlier certificates of its own that never expire, and are not yet revoked.
 func (f Folder) Superseded() ([]*x509.Certificate, error) {
 	issued, err := f.Issued()

@@ -331,6 +331,9 @@ func (c *Cell) Plant(write meta.Call) {
 	c.Interpose(write)
 }
 
+// Sign signs as the cluster's authority.
+func (c *Cell) Sign(message []byte) []byte { return c.authority.Sign(message) }
+
 // Commands returns the orders that have been accepted: those about e1, or about nobody.
 func (c *Cell) Commands() []*wire.Command {
 	c.mu.Lock()
