@@ -15,30 +15,33 @@ import (
 var ErrUndecided = fmt.Errorf("%w: since a recovery it is undecided whether that top-level name is a volume's; "+
 	"an administrator must run `ledgerline volumes adopt` or `drop`", meta.NoMajority)
 
-// AdoptVolume leads clients to the entry that bears an undecided name. The cell need be named only if several have one.
-// The others are then renamed as by DropVolume, and their new paths returned. It is for operators.
+// AdoptVolume leads clients to the entry that bears an undecided name, or that its name hides by leading elsewhere. The cell need be
+// named only if several have one. The others are then renamed as by DropVolume, and their new paths returned. It is for operators.
 func (c *Client) AdoptVolume(ctx context.Context, path, cell string) (renamed []string, _ error) {
-	name, keeper, kept, err := c.findUndecided(ctx, path)
+	d, err := c.findDispute(ctx, path)
 	if err != nil {
 		return nil, err
 	}
-	bearers, err := c.findBearers(ctx, name)
+	chosen, err := c.chooseBearer(d.bearers, cell)
 	if err != nil {
 		return nil, err
 	}
-	chosen, err := c.chooseBearer(bearers, cell)
-	if err != nil {
-		return nil, err
-	}
-	target := forward{cell: bearers[chosen].cell.index}.target(name)
-	renamed, err = c.renameBearers(ctx, name, slices.Delete(bearers, chosen, chosen+1))
-	if err != nil {
+	winner := d.bearers[chosen].cell
+	renamed, err = c.renameBearers(ctx, d.name, slices.Delete(d.bearers, chosen, chosen+1))
+	if err != nil || d.kept == nil && winner == d.keeper {
 		return renamed, err
 	}
-	_, err = keeper.do(ctx, nil, &meta.Request{Op: meta.OpSymlink, Path: name, Value: target, IfTarget: kept.Inode})
+	if d.kept == nil {
+		d.kept, err = d.keep(ctx)
+		if err != nil {
+			return renamed, fmt.Errorf("%w: the entry in %s is still hidden, so repeat this", err, winner.gateways.cell)
+		}
+	}
+	target := forward{cell: winner.index}.target(d.name)
+	_, err = d.keeper.do(ctx, nil, &meta.Request{Op: meta.OpSymlink, Path: d.name, Value: target, IfTarget: d.kept.Inode})
 	switch {
 	case err == meta.Exists:
-		err = fmt.Errorf("%w: it was decided meanwhile; or the root of %s is locked or full, or has a gateway that has yet to be upgraded", meta.Conflict, keeper.gateways.cell)
+		err = fmt.Errorf("%w: it was decided meanwhile; or the root of %s is locked or full, or has a gateway that has yet to be upgraded", meta.Conflict, d.keeper.gateways.cell)
 	case mayBeDown(err):
 		err = partlyDone(err) // the gateway writes for itself, and may refuse the request after that
 	}
@@ -46,40 +49,72 @@ func (c *Client) AdoptVolume(ctx context.Context, path, cell string) (renamed []
 }
 
 // DropVolume frees an undecided name. Each entry that bears it gets another top-level name, and those paths are returned, even with an error.
-// A locked entry cannot be renamed, and so can only be adopted. It is for operators.
+// Of a name that hides entries, only those are renamed. A locked entry cannot be renamed, and so can only be adopted. It is for operators.
 func (c *Client) DropVolume(ctx context.Context, path string) (renamed []string, _ error) {
-	name, keeper, kept, err := c.findUndecided(ctx, path)
+	d, err := c.findDispute(ctx, path)
 	if err != nil {
 		return nil, err
 	}
-	bearers, err := c.findBearers(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	renamed, err = c.renameBearers(ctx, name, bearers)
-	if err != nil {
+	renamed, err = c.renameBearers(ctx, d.name, d.hidden())
+	if err != nil || d.kept == nil {
 		return renamed, err
 	}
-	return renamed, errorOf(keeper.do(ctx, nil, &meta.Request{Op: meta.OpUnlink, Path: name, IfInode: kept.Inode}))
+	return renamed, errorOf(d.keeper.do(ctx, nil, &meta.Request{Op: meta.OpUnlink, Path: d.name, IfInode: d.kept.Inode}))
 }
 
-// findUndecided returns the forward that keeps a name, and its cell.
-func (c *Client) findUndecided(ctx context.Context, path string) (name string, keeper *cell, kept *meta.Attr, _ error) {
-	name = strings.Trim(path, "/")
+// dispute is a top-level name that is undecided, or that some cell bears to which it does not lead.
+type dispute struct {
+	name string
+	// keeper is where the name's way ends, and kept its forward there if it is undecided.
+	keeper *cell
+	kept   *meta.Attr
+	// obsolete is the forward at which the way ends otherwise, if any.
+	obsolete uint64
+	bearers  []home
+}
+
+func (d *dispute) hidden() []home {
+	return slices.DeleteFunc(slices.Clone(d.bearers), func(h home) bool { return h.cell == d.keeper })
+}
+
+// keep makes a name undecided that is free where its way ends.
+func (d *dispute) keep(ctx context.Context) (*meta.Attr, error) {
+	if d.obsolete != 0 {
+		_, err := d.keeper.do(ctx, nil, &meta.Request{Op: meta.OpUnlink, Path: d.name, IfInode: d.obsolete})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return attrOf(d.keeper.do(ctx, nil, &meta.Request{Op: meta.OpSymlink, Path: d.name, Value: forwards.Undecided(d.name, d.keeper.index)}))
+}
+
+func (c *Client) findDispute(ctx context.Context, path string) (*dispute, error) {
+	name := strings.Trim(path, "/")
 	if !c.IsOperator() {
-		return "", nil, nil, fmt.Errorf("%w: only an operator can decide that", meta.NotPermitted)
+		return nil, fmt.Errorf("%w: only an operator can decide that", meta.NotPermitted)
 	}
 	if name == "" || strings.Contains(name, "/") {
-		return "", nil, nil, fmt.Errorf("%w: it is no top-level name", meta.Invalid)
+		return nil, fmt.Errorf("%w: it is no top-level name", meta.Invalid)
 	}
-	end := c.followForwards(ctx, &meta.Request{Op: meta.OpStat, Path: name})
+	end := c.followFromFirst(ctx, &meta.Request{Op: meta.OpStat, Path: name})
+	d := &dispute{name: name, keeper: end.cell}
 	switch end.err {
 	case ErrUndecided:
-		return name, end.cell, &end.reply.Attr, nil
-	case nil, meta.NotFound:
-		return "", nil, nil, fmt.Errorf("%w: the name is not undecided", meta.Invalid)
+		d.kept = &end.reply.Attr
+	case nil:
+		if forwards.Is(&end.reply.Attr) {
+			d.obsolete = end.reply.Attr.Inode
+		}
+	case meta.NotFound:
+	default:
+		return nil, end.err
 	}
-	return "", nil, nil, end.err
+	var err error
+	d.bearers, err = c.findBearers(ctx, name)
+	if err == nil && d.kept == nil && len(d.hidden()) == 0 {
+		err = fmt.Errorf("%w: the name is not undecided, and hides no entry", meta.Invalid)
+	}
+	return d, err
 }
 
 // findBearers returns each cell whose root has an entry under a name, with that entry.
@@ -122,7 +157,7 @@ func (c *Client) renameBearers(ctx context.Context, name string, bearers []home)
 		other := strings.ToValidUTF8(name[:min(len(name), meta.MaxName-len(suffix))], "") + suffix
 		err := c.renameBearer(ctx, bearer, name, other)
 		if err != nil {
-			return renamed, fmt.Errorf("%w: the name stays undecided, since the entry in %s must first become %q; one that is locked can only be adopted",
+			return renamed, fmt.Errorf("%w: nothing is decided, since the entry in %s must first become %q; one that is locked can only be adopted",
 				err, bearer.cell.gateways.cell, "/"+other)
 		}
 		renamed = append(renamed, "/"+other)

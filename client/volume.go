@@ -100,6 +100,11 @@ func (c *Client) followForwards(ctx context.Context, read *meta.Request) (a answ
 			return a
 		}
 	}
+	return c.followFromFirst(ctx, read)
+}
+
+// followFromFirst finds what a client would that remembers nothing.
+func (c *Client) followFromFirst(ctx context.Context, read *meta.Request) (a answer) {
 	_, err := forwards.Follow(read.Path, 0, len(c.cells()), func(index int) (*meta.Attr, error) {
 		a.cell, a.err = c.cell(index)
 		if a.err == nil && index > 0 {

@@ -26,7 +26,7 @@ func init() {
 func adoptCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "adopt PATH",
-		Short: "Lead clients to a top-level entry that a recovery has left undecided",
+		Short: "Lead clients to a top-level entry that a recovery has left undecided or hidden",
 		Args:  cobra.ExactArgs(1),
 	}
 	cell := cmd.Flags().String("cell", "", "the cell whose entry is meant, if several have one")
@@ -39,7 +39,7 @@ func adoptCommand() *cobra.Command {
 func dropCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "drop PATH",
-		Short: "Free a name that a recovery has left undecided, and give its entry another",
+		Short: "Give another name to a top-level entry that a recovery has left undecided or hidden",
 		Args:  cobra.ExactArgs(1),
 	}
 	return reading(cmd, func(in *invocation) error {

@@ -88,6 +88,8 @@ type gateway struct {
 	lacksRoomForForward atomic.Bool
 	// undecided are the names that the root keeps for an administrator to decide. Any goroutine may use it.
 	undecided atomic.Pointer[[]string]
+	// hidden are the top-level entries to which their names do not lead. Any goroutine may use it.
+	hidden atomic.Pointer[[]top]
 	// hasSettings says that this gateway has copied the settings. It belongs to followFirstCell.
 	hasSettings      bool
 	receipts         receipts
@@ -176,7 +178,8 @@ func New(env node.Env, post func(func()), listener net.Listener, setting *Settin
 	go g.revokePostdated(serving)
 	go g.keepVouching(serving)
 	go g.keepMending(serving, setting.Cell)
-	go g.watchUndecided(serving, setting.Cell)
+	go g.keepCurrent(serving, setting.Cell, g.hasDecided, g.findUndecided)
+	go g.keepCurrent(serving, setting.Cell, g.hasRevealed, g.findHidden)
 	go func() {
 		err := server.Serve(listener)
 		stop()

@@ -99,7 +99,7 @@ func (g *gateway) mendAfter(ctx context.Context, cell string, leaptAt int64) err
 	})
 	err = g.mendForwards(ctx, g.losslessLeap.Load() == leaptAt)
 	if err == nil {
-		err = g.findUndecided(ctx) // so that one alarm has begun when the other ends
+		err = errors.Join(g.findUndecided(ctx), g.findHidden(ctx)) // so that these alarms have begun when the other ends
 	}
 	if err != nil {
 		return err
@@ -110,21 +110,16 @@ func (g *gateway) mendAfter(ctx context.Context, cell string, leaptAt int64) err
 // mendForwards gives a name that several cells have to the entry with a voucher. If nothing was lost, an entry with
 // neither a voucher nor a forward is a stray. A voucher counts even then, since old copies can deceive a recovery.
 func (g *gateway) mendForwards(ctx context.Context, lossless bool) error {
+	tops, err := g.fetchOtherTops(ctx)
+	if err != nil {
+		return err
+	}
 	var vouched, others []top
-	for cell := range g.cells() {
-		if cell == g.cellIndex {
-			continue
-		}
-		tops, err := g.fetchTops(ctx, cell)
-		if err != nil {
-			return err
-		}
-		for _, t := range tops {
-			if t.vouched {
-				vouched = append(vouched, t)
-			} else if !lossless {
-				others = append(others, t)
-			}
+	for _, t := range tops {
+		if t.vouched {
+			vouched = append(vouched, t)
+		} else if !lossless {
+			others = append(others, t)
 		}
 	}
 	roots := &otherRoots{gateway: g, byCell: map[int]*otherRoot{}}
@@ -138,13 +133,22 @@ func (g *gateway) mendForwards(ctx context.Context, lossless bool) error {
 	return nil
 }
 
+// ownTop returns the entry of this root under a name, or nil.
+func (g *gateway) ownTop(ctx context.Context, name string) (*meta.Attr, error) {
+	reply, err := g.doOwn(ctx, meta.Request{Op: meta.OpStat, Path: name})
+	switch err {
+	case nil:
+		return &reply.Attr, nil
+	case meta.NotFound:
+		return nil, nil
+	}
+	return nil, err
+}
+
 // leadTo writes a forward to another cell's entry, or an undecided one, if the way of its name ends here, where it is free.
 func (g *gateway) leadTo(ctx context.Context, roots *otherRoots, t top) error {
-	var here *meta.Attr
-	reply, err := g.doOwn(ctx, meta.Request{Op: meta.OpStat, Path: t.name})
-	if err == nil {
-		here = &reply.Attr
-	} else if err != meta.NotFound {
+	here, err := g.ownTop(ctx, t.name)
+	if err != nil {
 		return err
 	}
 	home, _, err := roots.follow(ctx, t.name, here)
@@ -152,8 +156,7 @@ func (g *gateway) leadTo(ctx context.Context, roots *otherRoots, t top) error {
 	case err != nil || home != g.cellIndex:
 		return err
 	case here != nil && !forward.Is(here):
-		slog.Error("another cell has an entry under one of this root's names: run `ledgerline fsck`", "name", t.name, "cell", t.cell)
-		return nil
+		return nil // it is left to an administrator (hidden.go)
 	case here != nil:
 		_, err = g.doOwn(ctx, meta.Request{Op: meta.OpUnlink, Path: t.name, IfInode: here.Inode})
 		if err == meta.Retained {

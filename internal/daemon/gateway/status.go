@@ -60,7 +60,7 @@ func (s cellService) Status(ctx context.Context, _ *emptypb.Empty) (*api.CellSta
 	if heard.fresh && s.mayLackForwards() {
 		status.Alarms = append(status.Alarms, s.lostForwardsAlarm())
 	}
-	status.Alarms = append(status.Alarms, s.undecidedAlarms(identityOf(ctx).admin)...)
+	status.Alarms = slices.Concat(status.Alarms, s.undecidedAlarms(identityOf(ctx).admin), s.hiddenAlarms(identityOf(ctx).admin))
 	if !heard.fresh {
 		status.Leader, status.Voting = "", 0
 		status.Alarms = append([]string{"the monitor has no leader that gateway " + s.id + " can hear"}, status.Alarms...)

@@ -52,6 +52,22 @@ func (g *gateway) serveTops(conn net.Conn) {
 	}
 }
 
+func (g *gateway) cellName(cell int) string { return strings.Fields(g.cells()[cell])[0] }
+
+func (g *gateway) fetchOtherTops(ctx context.Context) (all []top, _ error) {
+	for cell := range g.cells() {
+		if cell == g.cellIndex {
+			continue
+		}
+		tops, err := g.fetchTops(ctx, cell)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, tops...)
+	}
+	return all, nil
+}
+
 // fetchTops asks each of a cell's gateways in turn.
 func (g *gateway) fetchTops(ctx context.Context, cell int) (tops []top, err error) {
 	listed := strings.Fields(g.cells()[cell])

@@ -60,13 +60,13 @@ func (g *gateway) findUndecided(ctx context.Context) error {
 	return err
 }
 
-// watchUndecided returns when ctx ends. It reads the root only after a mending, whichever gateway made it, or after a decision.
-func (g *gateway) watchUndecided(ctx context.Context, cell string) {
+// keepCurrent returns when ctx ends. It finds what an alarm is about only after a mending, whichever gateway made it, or after a decision.
+func (g *gateway) keepCurrent(ctx context.Context, cell string, hasDecided func(context.Context) bool, find func(context.Context) error) {
 	var seen string
 	for pause(ctx, undecidedEvery) == nil {
 		latest := revocation.LastMending(g.openConns.revocations(), cell)
-		isOutdated := len(g.cells()) > 1 && latest != seen || g.hasDecided(ctx)
-		if isOutdated && g.findUndecided(ctx) == nil {
+		isOutdated := len(g.cells()) > 1 && latest != seen || hasDecided(ctx)
+		if isOutdated && find(ctx) == nil {
 			seen = latest
 		}
 	}
