@@ -222,8 +222,9 @@ func (s cellService) CopyRange(ctx context.Context, in *api.CopyRangeRequest) (*
 		return nil, err
 	}
 	// An older program would take sound records for damage, and leave whole tables out of a backup.
+	// It would repeat any other refusal for a minute, and its `store set` keeps the store closed meanwhile.
 	if rules := heard.view.GetRules(); rules > in.NewestRules {
-		return nil, api.StatusError(fmt.Errorf("%w: the cell follows rules %d, which this program lacks: use that of the cell's release", meta.Invalid, rules))
+		return nil, api.StatusError(fmt.Errorf("%w: the cell follows rules %d, which this program lacks: use that of the cell's release", meta.NotPermitted, rules))
 	}
 	return s.copyRange(ctx, in)
 }

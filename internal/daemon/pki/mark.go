@@ -2,6 +2,7 @@ package pki
 
 import (
 	"crypto/x509"
+	"slices"
 	"strings"
 )
 
@@ -16,6 +17,11 @@ func (a *Authority) Marking(mark string) *Authority {
 // MarkOf returns "" for a certificate that an earlier release's warden made.
 func MarkOf(certificate *x509.Certificate) string {
 	return strings.Join(certificate.Subject.Locality, "")
+}
+
+// IsForServer reports whether other TLS libraries accept a certificate as a server's. Only a gateway's should be.
+func IsForServer(certificate *x509.Certificate) bool {
+	return slices.Contains(certificate.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 }
 
 // Remark gives a node's key a certificate with the authority's mark. It returns the credentials

@@ -32,7 +32,7 @@ func (w *Warden) keyOf(n pki.Node, hosts ...string) (_ *pki.Credentials, incarna
 		err = fmt.Errorf("%s was made for %+v, but the layout now says %+v", w.keyPath(n), stated, n)
 	}
 	if err == nil {
-		credentials, err = w.Marking(w.Authority()).Remark(credentials, hosts...)
+		credentials, err = w.remark(n, credentials, hosts...)
 	}
 	return credentials, n.Incarnation, err
 }
