@@ -41,3 +41,13 @@ With four monitors, any two majorities share two, so one machine that is put bac
 ## Attacked
 
 Only for false alarms, since no machine could be put back with its memory. The pauses, partitions and restarts that [D3](D3-a-machine-replaced-under-its-name.md) was attacked with left no cell waiting.
+
+## Looked at again
+
+The histories above hold for any protocol of three machines, but they assume that a pause of a whole machine must cost no operator. Two ways round that were considered, and neither was built.
+
+- **B compares clocks.** A process that is paused, or cut off, sees its monotonic clock go on. A machine that is resumed from a snapshot usually does not. So B could refuse to count C if C has lost time since they last spoke, until A is heard.
+  That would also stop a cell whose machine was only suspended or migrated while another is away, and one clock may be wrong. It would miss a hypervisor that advances the guest's clock.
+- **The hypervisor's generation number.** Linux learns of a restore by an interrupt, and tells programs later, so a vote can leave first. No virtual machine was at hand to measure that.
+
+O2b is the same pair of histories with a boot, and [MON3](MON3-four-monitors-and-two-rollbacks.md) has the form that needs nothing of today's design. Since [OPS11](OPS11-a-revoked-administrator-admits-the-cell.md) only the holder of the authority's key can give that word.
