@@ -20,11 +20,14 @@ func lacksRules(peer *node.Peer, rules meta.Rules) bool {
 	return peer != nil && peer.LastRules != 0 && peer.LastRules < rules
 }
 
-// describeOldGateways goes by the links, since a warden of such a release finds nothing wrong with its gateway.
+// describeOldGateways adds an alarm only where the gateway's warden has none.
 func (l *leader) describeOldGateways(view *wire.View) {
 	for _, member := range view.Members {
-		if member.Role == wire.Member_SERVING && l.lacksRules(member.Id) {
-			member.Role = wire.Member_DOWN
+		if member.Role != wire.Member_SERVING || !l.lacksRules(member.Id) {
+			continue
+		}
+		member.Role = wire.Member_DOWN
+		if member.Process.GetUnfit() == "" {
 			view.Alarms = append(view.Alarms, fmt.Sprintf("%s needs another release installed: it lacks rules %d, and is not served", member.Id, l.rules))
 		}
 	}
