@@ -8,6 +8,7 @@
 
 **Fix.** Two monitors that are *refilling* are no witnesses for each other. That mark is on the disk until the log has reached the floor.
 A refilling monitor stays a witness for one that has lost nothing. Otherwise three monitors could not come back from a power cut that took one disk.
+The model then found a new cell that could not elect: one monitor restarted before its first entry came, and another lost its disk. So an empty log now begins a refilling only if the disk is blank.
 
 **Cost.** Two of three monitors that are both known to have lost something wait for an operator, as two blank ones did.
 

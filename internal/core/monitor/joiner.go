@@ -100,7 +100,7 @@ func (j *joiner) begin() error {
 	if err != nil {
 		return err
 	}
-	j.refilling = len(marks) > 0 || refuted || j.stints.file.spoilt || j.m.replica.folder.Last.Index == rejoin.GenesisIndex
+	j.refilling = len(marks) > 0 || refuted || j.stints.file.spoilt || j.m.replica.standing().Blank
 	if !j.refilling || len(marks) > 0 {
 		return nil
 	}

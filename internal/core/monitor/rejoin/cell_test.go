@@ -416,7 +416,6 @@ func (c *cell) restart(m *monitor, on *disk, wardenStays bool) {
 		vouched := next.gate.Vouch(next.note, next.folder())
 		next.refilling = next.refilling || !vouched
 	}
-	next.refilling = next.refilling || next.log.length == 0
 	if on == nil || next.note != (Note{}) {
 		next.stints = m.stints
 	}
