@@ -413,7 +413,7 @@ func (j *joiner) obstacle() string {
 			"If that recovery was never installed, remove recovered/%s from the deployment's and the machines' folders, and restart the wardens", self, j.m.cell.Name)
 	case missing == "" && !j.gate.Admitted() && !j.gate.Repeats(own):
 		// With enough witnesses it only waits for their second answers, and no log is empty.
-		return self + " has an empty log, and so has another monitor, or both are known to have lost a part of theirs: run `ledgerline recover`, " +
+		return self + " has an empty log, and so has another monitor, or one of the two has only a part of its own: run `ledgerline recover`, " +
 			"or `ledgerline admit --accept-loss` if the log that is left is known to be current"
 	case missing == "" || !j.waits():
 		return self + " has no leader"

@@ -534,6 +534,9 @@ func (c *cell) gainsByAsking(m, peer *monitor) bool {
 	if (c.left.admissions > 0 || c.moved() || m.refilling) && next.Refilling != last.Refilling {
 		return true
 	}
+	if m.refilling && next.Refilling && last.Last.Index == GenesisIndex && next.Last.Index > GenesisIndex {
+		return true
+	}
 	if (c.left.admissions > 0 || c.moved()) && next.Roster != last.Roster {
 		return true
 	}

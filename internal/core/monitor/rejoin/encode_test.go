@@ -64,7 +64,7 @@ func (c *cell) own(b code, m *monitor, names *naming) code {
 func (c *cell) about(b code, m, peer *monitor, names *naming) code {
 	a := m.gate.answers[peer.id]
 	b = append(b, m.matched[peer.id], m.votes>>peer.id&1, byte(m.starts.answered[peer.id])).flag(a.heard)
-	b = b.flag(a.Blank && m.log.length == 0).flag(a.Refilling && m.refilling)
+	b = b.flag(a.Blank && m.log.length == 0).flag(a.Refilling && m.refilling).flag(a.Refilling && m.refilling && a.Last.Index > GenesisIndex)
 	b = append(b, byte(m.gate.met[peer.id]), byte(m.stints[peer.id].Rank))
 	if (c.left.admissions > 0 || c.moved()) && !m.gate.Settled() {
 		b = b.flag(a.Refilling).flag(a.Roster.Pending)

@@ -166,6 +166,8 @@ func (g *Gate) Decide(own Standing) (through Term, admits bool) {
 func (g *Gate) enough(own Standing, counts func(answer) bool) bool {
 	heard := 0
 	witnesses := 0
+	// fellows are members that have lost a part of their log, as this monitor has.
+	fellows := 0
 	used := own.Used
 	for peer, a := range g.answers {
 		if !counts(a) {
@@ -175,13 +177,18 @@ func (g *Gate) enough(own Standing, counts func(answer) bool) bool {
 		used = used || a.Used
 		// Two disks that are known to have lost something may have been the only two with an entry. That an earlier
 		// instance was admitted shows nothing, since the floor which stood in for its log has gone with it.
-		if own.Refilling && a.Refilling {
-			continue
+		bothLost := own.Refilling && a.Refilling
+		switch {
+		case !g.Member(ID(peer), own):
+		case !bothLost:
+			witnesses++
+		case own.Last.Index > GenesisIndex && a.Last.Index > GenesisIndex:
+			fellows++
 		}
-		if !g.Member(ID(peer), own) {
-			continue
-		}
-		witnesses++
+	}
+	// With nobody left to wait for, the newest log that there is goes before the executors, who may refute it.
+	if witnesses+fellows == g.monitors-1 {
+		witnesses += fellows
 	}
 	isNew := heard == g.monitors-1 && !used
 	// A majority that this monitor was part of has one more member among so many peers.

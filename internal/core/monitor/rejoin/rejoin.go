@@ -62,7 +62,7 @@ type Standing struct {
 	// Blank says that the disk has no entry, and no trace of an admission either.
 	Blank bool
 	// Refilling says that the disk is known to have lost something, and that no instance since has been
-	// settled. It is kept on the disk, since half a log looks like one that merely lags. Two such are no witnesses for each other.
+	// settled. It is kept on the disk, since half a log looks like one that merely lags. Two such are no witnesses for each other while a peer is away.
 	Refilling bool
 }
 
