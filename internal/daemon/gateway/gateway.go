@@ -36,7 +36,6 @@ import (
 	"ledgerline/internal/core/revocation"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/pki"
-	"ledgerline/meta"
 )
 
 const (
@@ -89,6 +88,8 @@ type gateway struct {
 	lacksRoomForForward atomic.Bool
 	// undecided are the names that the root keeps for an administrator to decide. Any goroutine may use it.
 	undecided atomic.Pointer[[]string]
+	// hidden are the top-level entries to which their names do not lead. Any goroutine may use it.
+	hidden atomic.Pointer[[]top]
 	// hasSettings says that this gateway has copied the settings. It belongs to followFirstCell.
 	hasSettings      bool
 	receipts         receipts
@@ -177,7 +178,8 @@ func New(env node.Env, post func(func()), listener net.Listener, setting *Settin
 	go g.revokePostdated(serving)
 	go g.keepVouching(serving)
 	go g.keepMending(serving, setting.Cell)
-	go g.watchUndecided(serving, setting.Cell)
+	go g.keepCurrent(serving, setting.Cell, g.hasDecided, g.findUndecided)
+	go g.keepCurrent(serving, setting.Cell, g.hasRevealed, g.findHidden)
 	go func() {
 		err := server.Serve(listener)
 		stop()
@@ -205,8 +207,8 @@ func (g *gateway) Receive(from *node.Peer, m *wire.Message) {
 		g.holders.hear(from, n, g.Ticks())
 	}
 	if view, history, _ := g.View(); view != nil && view == m.GetView() {
-		if view.Rules != 0 && wire.RulesOf(view) < meta.OldestRules {
-			g.fail(node.CheckRules(wire.RulesOf(view))) // it has no folder that would have told it
+		if err := node.CheckRules(wire.RulesOf(view)); view.Rules != 0 && err != nil {
+			g.fail(err) // it has no folder that would have told it
 		}
 		if view.Term != former.GetTerm() {
 			g.holders.recalls.Forget()

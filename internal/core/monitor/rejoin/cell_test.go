@@ -416,7 +416,6 @@ func (c *cell) restart(m *monitor, on *disk, wardenStays bool) {
 		vouched := next.gate.Vouch(next.note, next.folder())
 		next.refilling = next.refilling || !vouched
 	}
-	next.refilling = next.refilling || next.log.length == 0
 	if on == nil || next.note != (Note{}) {
 		next.stints = m.stints
 	}
@@ -532,7 +531,13 @@ func (c *cell) gainsByAsking(m, peer *monitor) bool {
 	last := m.gate.answers[peer.id]
 	next := peer.standing()
 	repeats := !last.repeated && m.gate.Repeats(m.standing())
-	if (c.left.admissions > 0 || c.moved()) && (next.Refilling != last.Refilling || next.Roster != last.Roster) {
+	if (c.left.admissions > 0 || c.moved() || m.refilling) && next.Refilling != last.Refilling {
+		return true
+	}
+	if m.refilling && next.Refilling && last.Last.Index == GenesisIndex && next.Last.Index > GenesisIndex {
+		return true
+	}
+	if (c.left.admissions > 0 || c.moved()) && next.Roster != last.Roster {
 		return true
 	}
 	return repeats || next.Last.Before(last.Last) || next.Roster.Last != last.Roster.Last || next.Blank != last.Blank
