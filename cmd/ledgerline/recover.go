@@ -100,6 +100,10 @@ func (o *recoverOptions) run(out *printer, files []string) error {
 	if log == nil {
 		return err
 	}
+	err = log.Bind(layout.Of(cell))
+	if err != nil {
+		return err
+	}
 	recoveredAt, err := log.RecoveredAt()
 	if err != nil {
 		return err

@@ -25,13 +25,7 @@ const (
 func NewestProven(fs disk.FS, identify func([]byte) (*node.Peer, error)) *wire.Certificate {
 	// What cannot be read proves nothing.
 	kept, _ := ReadKeptState(fs)
-	var keys []node.Key
-	for _, certificate := range kept.GetMonitors()[:min(len(kept.GetMonitors()), maxMonitorKeys)] {
-		signer, err := identify(certificate)
-		if err == nil && signer.Kind == node.Monitor {
-			keys = append(keys, signer.Key)
-		}
-	}
+	keys := monitorKeysIn(kept, identify)
 	var last []*wire.Certificate
 	_ = checkpoint.Read(fs, func(_ uint64, c *wire.Certificate, _ record.Batch) error {
 		if c != nil && proto.Size(c) <= maxCertificateBytes {
@@ -47,4 +41,30 @@ func NewestProven(fs disk.FS, identify func([]byte) (*node.Peer, error)) *wire.C
 		}
 	}
 	return nil
+}
+
+// ProvenLife returns the life of the cell that a folder is from, by a copy of the state that a monitor has signed, or nil.
+func ProvenLife(fs disk.FS, identify func([]byte) (*node.Peer, error)) *wire.Life {
+	kept, _ := ReadKeptState(fs) // what cannot be read proves nothing
+	stateCopy := kept.GetCopy()
+	if stateCopy == nil {
+		return nil
+	}
+	signed := stateCopy.Signed()
+	isSigned := slices.ContainsFunc(monitorKeysIn(kept, identify), func(key node.Key) bool { return key.Verify(signed, stateCopy.Signature) })
+	state := new(wire.State)
+	if !isSigned || proto.Unmarshal(stateCopy.State, state) != nil || state.Round == 0 {
+		return nil
+	}
+	return state.Life()
+}
+
+func monitorKeysIn(kept *wire.KeptState, identify func([]byte) (*node.Peer, error)) (keys []node.Key) {
+	for _, certificate := range kept.GetMonitors()[:min(len(kept.GetMonitors()), maxMonitorKeys)] {
+		signer, err := identify(certificate)
+		if err == nil && signer.Kind == node.Monitor {
+			keys = append(keys, signer.Key)
+		}
+	}
+	return keys
 }

@@ -71,6 +71,23 @@ func (c *Choice) Hear(reports map[string]*wire.DisposalReport, from string, moni
 	return true
 }
 
+// HearOfLife takes the layout that another warden has as committed, with its RecoveredAt, and the latest life that has
+// committed. A machine that was replaced learns of that in no other way. It reports whether Committed has changed.
+func (c *Choice) HearOfLife(life *wire.Life, next *wire.CellLayout, recoveredAt uint64) bool {
+	isLater := next.GetSerial() > c.Committed.GetSerial()
+	switch {
+	case next == nil, life.GetAt() == 0, max(recoveredAt, c.RecoveredAt) > life.At:
+		return false // a recovery that has yet to commit may be given up
+	case life.At == life.BeganAt && isLater:
+		c.Committed = next
+	case life.At == recoveredAt && (isLater || recoveredAt > c.RecoveredAt):
+		c.Committed, c.RecoveredAt = next, recoveredAt
+	default:
+		return false
+	}
+	return true
+}
+
 // Tell adds to a warden's report the layouts that a monitor lacks, by that one's last report. Both that and
 // proposed, which is from `deploy`, may be nil. The committed one is among them, since a recovered log has none.
 // What may be from before that recovery is left out.

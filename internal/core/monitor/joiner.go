@@ -58,6 +58,8 @@ type joiner struct {
 	refilling bool
 	// skippedTo is the term that this instance entered on an operator's word, or 0. See skippedTerms.
 	skippedTo rejoin.Term
+	// founders is nil unless all the monitors have been found ready to begin a new life.
+	founders *rejoin.Change
 
 	ticks node.Ticks
 	// leaderless is how long this monitor has neither led nor followed.
@@ -75,6 +77,8 @@ type inquirer struct {
 	revoked []string
 	// heardAt is when its last answer came.
 	heardAt node.Ticks
+	// standing is that answer, or nil.
+	standing *wire.Standing
 }
 
 func newJoiner(m *Monitor, note Note) *joiner {
@@ -221,7 +225,7 @@ func (j *joiner) inquireOf(peer string) {
 	inquiry := &wire.Inquiry{Instance: uint64(j.instance), Last: encodePosition(j.m.replica.folder.Last)}
 	inquiry.Revocations = revocation.Edition(j.peers[j.m.idOf(peer)].revoked)
 	inquiry.Repeated = j.gate.Repeats(j.m.replica.standing())
-	j.m.env.Send(peer, &wire.Message{Body: &wire.Message_Inquiry{Inquiry: inquiry}, Stints: j.stints.encoded})
+	j.m.env.Send(peer, &wire.Message{Body: &wire.Message_Inquiry{Inquiry: inquiry}, Stints: j.stints.encoded, Life: j.m.latestLife()})
 }
 
 // relinked tells a peer where this log ends before anything else. A machine that is put back with
@@ -280,7 +284,7 @@ func (j *joiner) answer() {
 	j.saveStints()
 	for id := range j.peers {
 		peer := &j.peers[id]
-		if peer.waiting == nil || peer.answering {
+		if peer.waiting == nil || peer.answering || j.hidesFrom(peer.waiting) {
 			continue
 		}
 		own := j.m.replica.standing()
@@ -288,12 +292,13 @@ func (j *joiner) answer() {
 			Instance: peer.waiting.Instance, Repeated: peer.waiting.Repeated, Term: uint64(own.Term), Last: encodePosition(own.Last),
 			Change: encodeChange(own.Roster.Last), Pending: own.Roster.Pending, Used: own.Used, Blank: own.Blank, Refilling: own.Refilling,
 		}
+		standing.Founding = j.founding()
 		standing.Revoked = j.m.revocationsFor(peer.waiting)
 		peer.waiting = nil
 		peer.answering = true
 		j.m.replica.afterSave(func() {
 			peer.answering = false
-			j.m.env.Send(j.m.nameOf(rejoin.ID(id)), &wire.Message{Body: &wire.Message_Standing{Standing: standing}, Stints: j.stints.encoded})
+			j.m.env.Send(j.m.nameOf(rejoin.ID(id)), &wire.Message{Body: &wire.Message_Standing{Standing: standing}, Stints: j.stints.encoded, Life: j.m.latestLife()})
 		})
 	}
 }
@@ -302,7 +307,7 @@ func (j *joiner) hear(peer rejoin.ID, standing *wire.Standing) {
 	if rejoin.Nonce(standing.Instance) != j.instance {
 		return
 	}
-	j.peers[peer].heardAt = j.ticks
+	j.peers[peer].heardAt, j.peers[peer].standing = j.ticks, standing
 	if len(standing.Revoked) > 0 {
 		j.peers[peer].revoked = standing.Revoked
 	}
@@ -311,11 +316,15 @@ func (j *joiner) hear(peer rejoin.ID, standing *wire.Standing) {
 		Roster: rejoin.Roster{Last: decodeChange(standing.Change), Pending: standing.Pending},
 		Used:   standing.Used, Blank: standing.Blank, Refilling: standing.Refilling,
 	}, standing.Repeated)
+	if j.otherLife() != "" {
+		return
+	}
 	through, admits := j.gate.Decide(j.m.replica.standing())
 	if admits {
 		j.m.env.Log().Info("admitted by its peers", "term", through)
 		j.m.replica.start(through, j.m.self())
 	}
+	j.beginLife()
 }
 
 // missing returns the peers that do not answer.
@@ -358,7 +367,7 @@ func (j *joiner) waits() bool {
 // mayWaive reports whether the monitors that answer have long had no leader, and could go on by themselves.
 func (j *joiner) mayWaive() bool {
 	own := j.m.replica.standing()
-	hindered := j.gate.Bereft(own) || j.present().Hindrance(own) != rejoin.NoHindrance || j.m.replica.contradiction != ""
+	hindered := j.gate.Bereft(own) || j.present().Hindrance(own) != rejoin.NoHindrance || j.m.replica.contradiction != "" || j.otherLife() != ""
 	return j.leaderless >= alarmTicks && !hindered
 }
 
@@ -396,6 +405,8 @@ func (j *joiner) obstacle() string {
 	missing := j.m.describe(append(j.missing(), outsiders...)...)
 	hindrance := j.present().Hindrance(own)
 	switch {
+	case j.otherLife() != "":
+		return self + j.otherLife()
 	case j.m.replica.contradiction != "":
 		return fmt.Sprintf("%s stays out and keeps its log, which contradicts the leader's (%s): see `ledgerline recover`", self, j.m.replica.contradiction)
 	case j.missing() == nil && j.gate.Bereft(own):

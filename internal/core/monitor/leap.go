@@ -68,7 +68,7 @@ func (l *leader) mayLackRounds() bool {
 		return false
 	}
 	// Half the gap will do, since the log may end in a later term than the monitor that skipped knew of.
-	skipped := l.term-l.state.Era().GetTerm() > skippedTerms/2
+	skipped := l.term-l.state.Era().GetTerm() > skippedTerms/2 && !l.state.BeginsIn(l.term)
 	return l.state.EndsWithRecovery() || skipped || l.electedOnAWord || l.check.RestsOnAWord()
 }
 

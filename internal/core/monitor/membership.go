@@ -131,7 +131,12 @@ func encodePosition(p rejoin.Position) *wire.Position {
 	return &wire.Position{Term: uint64(p.Term), Index: uint64(p.Index)}
 }
 
-func (r *replica) roster() rejoin.Roster { return r.tail.roster(r.m.applied.Index) }
+func (r *replica) roster() rejoin.Roster {
+	if r.lacksFounders() {
+		return rejoin.Roster{Last: *r.m.joiner.founders}
+	}
+	return r.tail.roster(r.m.applied.Index)
+}
 
 // counts reports whether a peer is the copy that the log names.
 func (r *replica) counts(peer rejoin.ID) bool { return r.m.joiner.gate.Counts(peer, r.roster()) }
@@ -228,6 +233,9 @@ func (r *replica) changeMembership() {
 		return
 	}
 	change, due := r.roster().Next(r.m.joiner.gate.Met())
+	if r.lacksFounders() {
+		change, due = *r.m.joiner.founders, true
+	}
 	if !due {
 		return
 	}
@@ -240,6 +248,8 @@ func (r *replica) changeMembership() {
 	if err != nil {
 		return // the lead is being handed over
 	}
-	r.m.env.Log().Info("recording a move", "monitor", r.m.nameOf(change.Succeeded), "generation", change.Generations[change.Succeeded])
+	if change.Succeeded != rejoin.Nobody {
+		r.m.env.Log().Info("recording a move", "monitor", r.m.nameOf(change.Succeeded), "generation", change.Generations[change.Succeeded])
+	}
 	r.run()
 }

@@ -51,7 +51,9 @@ type Monitor struct {
 	proof    logcheck.Proof
 	reckoner reckoning
 	joiner   *joiner
-	words    words
+	// life is the latest that others have said to have committed.
+	life  uint64
+	words words
 	// owed are the entries that the list of revocations must gain before the cell serves.
 	owed  []string
 	doors doors
@@ -70,7 +72,7 @@ func New(env node.Env, cell *node.Cell, note Note) (node.Actor, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Monitor{env: env, cell: cell, census: census.New(), onlookers: map[string]bool{}}
+	m := &Monitor{env: env, cell: cell, census: census.New(), onlookers: map[string]bool{}, life: cell.Life}
 	m.fitness = fitness.New(cell, env.Self().ID)
 	m.joiner = newJoiner(m, note)
 	m.replica, err = newReplica(m, log, storage)
@@ -91,6 +93,7 @@ func New(env node.Env, cell *node.Cell, note Note) (node.Actor, error) {
 	if err != nil {
 		return nil, err
 	}
+	m.leaveIfOutlived()
 	return m, nil
 }
 
@@ -159,6 +162,7 @@ func (m *Monitor) apply(entries []*raftpb.Entry) error {
 		}
 		delivery := &wire.Delivery{Number: m.state.Round + 1, PreviousHash: m.state.Hash, Round: entry.Data, Position: m.applied}
 		m.state.Apply(round, entry.Data)
+		m.state.NoteBeginning(entry.GetTerm())
 		m.state.NoteEra(eraTerm(round, entry.GetTerm()))
 		m.forgetWords(entry.GetTerm())
 		m.settleOwed()
@@ -207,9 +211,13 @@ func (m *Monitor) Receive(from *node.Peer, message *wire.Message) {
 	if from.Kind == node.Monitor && !m.replica.meet(from) {
 		return
 	}
+	heeds := m.hearLife(from, message)
+	if !heeds {
+		return
+	}
 	switch message.Body.(type) {
 	case *wire.Message_Raft, *wire.Message_LeadCheck, *wire.Message_LeadAnswer, *wire.Message_Inquiry, *wire.Message_Standing:
-		heeds := m.joiner.hearStints(from, message)
+		heeds = m.joiner.hearStints(from, message)
 		if !heeds {
 			return
 		}

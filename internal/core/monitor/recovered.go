@@ -28,14 +28,9 @@ const indexesPerMilli = 1000
 // It names the generations of the layout, so that a machine that was replaced is no member. They add
 // to the term: a machine with an earlier layout gets an older log, and not another at the same place.
 func WriteRecovered(fs disk.FS, cell *node.Cell, first *wire.State, rounds [][]byte) error {
-	term := first.RecoveredAt
-	var roster rejoin.Change
-	for i, id := range cell.Monitors {
-		roster.Generations[i+1] = rejoin.Generation(cell.MonitorMoves[id])
-		term += cell.MonitorMoves[id]
-	}
 	first = proto.CloneOf(first)
-	first.Membership = encodeChange(roster)
+	first.Membership = encodeChange(membersOf(cell))
+	term := recoveredTerm(first)
 	encoded, err := proto.Marshal(first)
 	if err != nil {
 		return err
@@ -58,6 +53,15 @@ func WriteRecovered(fs disk.FS, cell *node.Cell, first *wire.State, rounds [][]b
 	}
 	err = log.Save([]*raftpb.Message{contents})
 	return errors.Join(err, log.Close())
+}
+
+// recoveredTerm is that of all the entries which a recovery writes.
+func recoveredTerm(first *wire.State) uint64 {
+	term := first.RecoveredAt
+	for _, generation := range first.Membership.GetGenerations() {
+		term += uint64(generation)
+	}
+	return term
 }
 
 // Log is what a monitor's folder holds.

@@ -24,6 +24,7 @@ func (l *leader) announce(withHistory bool) {
 	view.Members = append(l.monitors(), view.Members...)
 	view.Alarms = append(view.Alarms, l.absenceAlarms()...)
 	view.Alarms = append(view.Alarms, l.layoutAlarms()...)
+	view.Alarms = append(view.Alarms, l.formerStoreAlarms()...)
 	if l.logIsFull() {
 		view.Alarms = append(view.Alarms, "too few executors hold a checkpoint for the log to be trimmed: requests are refused")
 	}

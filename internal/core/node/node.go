@@ -78,6 +78,11 @@ type Cell struct {
 	NotesFounding bool
 	// RecoveredAt tells a monitor of the cell's last recovery, which its own disk may have forgotten. It is 0 if none is known.
 	RecoveredAt uint64
+	// Life tells a monitor of the latest life of the cell that is known to have committed, as wire.Life.At.
+	Life uint64
+	// BeginsAt tells a monitor the least term in which the cell may begin empty, so that it follows every former life.
+	// It is 0 unless the cell may have had one.
+	BeginsAt uint64
 	// LayoutSerial is that of the layout which all this is from. A monitor keeps its Cell up to date with later ones.
 	LayoutSerial uint64
 	// Authority lets a monitor check the signature of a layout.

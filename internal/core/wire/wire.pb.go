@@ -74,7 +74,7 @@ func (x Refusal_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Reason.Descriptor instead.
 func (Refusal_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{13, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{15, 0}
 }
 
 type Dissent_Check_Outcome int32
@@ -137,7 +137,7 @@ func (x Dissent_Check_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Dissent_Check_Outcome.Descriptor instead.
 func (Dissent_Check_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{26, 0, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{28, 0, 0}
 }
 
 type Ejection_Reason int32
@@ -201,7 +201,7 @@ func (x Ejection_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Ejection_Reason.Descriptor instead.
 func (Ejection_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{30, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{32, 0}
 }
 
 type Statement_Kind int32
@@ -266,7 +266,7 @@ func (x Statement_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Statement_Kind.Descriptor instead.
 func (Statement_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{48, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{50, 0}
 }
 
 type Status_Phase int32
@@ -316,7 +316,7 @@ func (x Status_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Status_Phase.Descriptor instead.
 func (Status_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{52, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{54, 0}
 }
 
 type Member_Role int32
@@ -377,7 +377,7 @@ func (x Member_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Member_Role.Descriptor instead.
 func (Member_Role) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{78, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{80, 0}
 }
 
 type Command_Kind int32
@@ -454,7 +454,7 @@ func (x Command_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Command_Kind.Descriptor instead.
 func (Command_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{80, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{82, 0}
 }
 
 // Message is one frame on a link. node.Admit says who may send what to whom.
@@ -510,8 +510,10 @@ type Message struct {
 	OnAWord bool `protobuf:"varint,1510,opt,name=on_a_word,json=onAWord,proto3" json:"on_a_word,omitempty"`
 	// With raft and reading: the revocations that came with an admission, and that the sender's log still lacks.
 	OwedRevocations []string `protobuf:"bytes,1520,rep,name=owed_revocations,json=owedRevocations,proto3" json:"owed_revocations,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With inquiry, standing and processes: the latest Life.at that the sender knows to have committed. Earlier releases send none.
+	Life          uint64 `protobuf:"varint,1701,opt,name=life,proto3" json:"life,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
@@ -930,6 +932,13 @@ func (x *Message) GetOwedRevocations() []string {
 	return nil
 }
 
+func (x *Message) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -1180,6 +1189,117 @@ func (*Message_Ping) isMessage_Body() {}
 
 func (*Message_Echo) isMessage_Body() {}
 
+// Life is one history of a cell. `begin` and `recover` each start one (journal/lives.md).
+type Life struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It is above that of every life that its makers knew of, and no round of its log has a lower term.
+	// A cell that neither command has touched has 0.
+	At uint64 `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
+	// That of the life which began empty, and from which this one's stores descend.
+	BeganAt       uint64 `protobuf:"varint,2,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Life) Reset() {
+	*x = Life{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Life) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Life) ProtoMessage() {}
+
+func (x *Life) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Life.ProtoReflect.Descriptor instead.
+func (*Life) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Life) GetAt() uint64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *Life) GetBeganAt() uint64 {
+	if x != nil {
+		return x.BeganAt
+	}
+	return 0
+}
+
+// Founding is what a monitor would bring to a cell that begins empty.
+type Founding struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in node.Cell.
+	BeginsAt uint64 `protobuf:"varint,1,opt,name=begins_at,json=beginsAt,proto3" json:"begins_at,omitempty"`
+	// The monitors' generations in its layout.
+	Founders      *Membership `protobuf:"bytes,2,opt,name=founders,proto3" json:"founders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Founding) Reset() {
+	*x = Founding{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Founding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Founding) ProtoMessage() {}
+
+func (x *Founding) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Founding.ProtoReflect.Descriptor instead.
+func (*Founding) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Founding) GetBeginsAt() uint64 {
+	if x != nil {
+		return x.BeginsAt
+	}
+	return 0
+}
+
+func (x *Founding) GetFounders() *Membership {
+	if x != nil {
+		return x.Founders
+	}
+	return nil
+}
+
 // Bundle is requests that travel and are voted on together: all reads or all writes.
 type Bundle struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1205,7 +1325,7 @@ type Bundle struct {
 
 func (x *Bundle) Reset() {
 	*x = Bundle{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[1]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1337,7 @@ func (x *Bundle) String() string {
 func (*Bundle) ProtoMessage() {}
 
 func (x *Bundle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[1]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1350,7 @@ func (x *Bundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bundle.ProtoReflect.Descriptor instead.
 func (*Bundle) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{1}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Bundle) GetGateway() string {
@@ -1326,7 +1446,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[2]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1458,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[2]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1471,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{2}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Submission) GetBundles() []*Bundle {
@@ -1437,7 +1557,7 @@ type Unresolved struct {
 
 func (x *Unresolved) Reset() {
 	*x = Unresolved{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[3]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1569,7 @@ func (x *Unresolved) String() string {
 func (*Unresolved) ProtoMessage() {}
 
 func (x *Unresolved) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[3]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1582,7 @@ func (x *Unresolved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unresolved.ProtoReflect.Descriptor instead.
 func (*Unresolved) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{3}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Unresolved) GetBundle() uint64 {
@@ -1506,7 +1626,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[4]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1638,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[4]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +1651,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Demand) GetCalls() int64 {
@@ -1597,7 +1717,7 @@ type Budget struct {
 
 func (x *Budget) Reset() {
 	*x = Budget{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[5]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1729,7 @@ func (x *Budget) String() string {
 func (*Budget) ProtoMessage() {}
 
 func (x *Budget) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[5]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1742,7 @@ func (x *Budget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Budget.ProtoReflect.Descriptor instead.
 func (*Budget) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Budget) GetWindow() uint32 {
@@ -1678,7 +1798,7 @@ type Callers struct {
 
 func (x *Callers) Reset() {
 	*x = Callers{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[6]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1810,7 @@ func (x *Callers) String() string {
 func (*Callers) ProtoMessage() {}
 
 func (x *Callers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[6]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1823,7 @@ func (x *Callers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Callers.ProtoReflect.Descriptor instead.
 func (*Callers) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Callers) GetGateway() string {
@@ -1731,7 +1851,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[7]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1863,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[7]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1876,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Receipt) GetOmissions() []*Omission {
@@ -1782,7 +1902,7 @@ type Omission struct {
 
 func (x *Omission) Reset() {
 	*x = Omission{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[8]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +1914,7 @@ func (x *Omission) String() string {
 func (*Omission) ProtoMessage() {}
 
 func (x *Omission) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[8]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +1927,7 @@ func (x *Omission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Omission.ProtoReflect.Descriptor instead.
 func (*Omission) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Omission) GetExecutor() string {
@@ -1857,7 +1977,7 @@ type Resend struct {
 
 func (x *Resend) Reset() {
 	*x = Resend{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[9]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1869,7 +1989,7 @@ func (x *Resend) String() string {
 func (*Resend) ProtoMessage() {}
 
 func (x *Resend) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[9]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1882,7 +2002,7 @@ func (x *Resend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resend.ProtoReflect.Descriptor instead.
 func (*Resend) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Resend) GetGateway() string {
@@ -1918,7 +2038,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[10]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +2050,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[10]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +2063,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Notice) GetAfter() uint64 {
@@ -1978,7 +2098,7 @@ type Spared struct {
 
 func (x *Spared) Reset() {
 	*x = Spared{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[11]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2110,7 @@ func (x *Spared) String() string {
 func (*Spared) ProtoMessage() {}
 
 func (x *Spared) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[11]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2123,7 @@ func (x *Spared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spared.ProtoReflect.Descriptor instead.
 func (*Spared) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Spared) GetExecutor() string {
@@ -2033,7 +2153,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[12]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +2165,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[12]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2058,7 +2178,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Confirmation) GetRound() uint64 {
@@ -2095,7 +2215,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[13]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2107,7 +2227,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[13]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2120,7 +2240,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Refusal) GetReason() Refusal_Reason {
@@ -2186,7 +2306,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[14]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2198,7 +2318,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[14]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2211,7 +2331,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Round) GetWallTime() int64 {
@@ -2365,7 +2485,7 @@ type CellLayout struct {
 
 func (x *CellLayout) Reset() {
 	*x = CellLayout{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[15]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2377,7 +2497,7 @@ func (x *CellLayout) String() string {
 func (*CellLayout) ProtoMessage() {}
 
 func (x *CellLayout) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[15]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2390,7 +2510,7 @@ func (x *CellLayout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellLayout.ProtoReflect.Descriptor instead.
 func (*CellLayout) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CellLayout) GetCell() string {
@@ -2489,7 +2609,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[16]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2501,7 +2621,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[16]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2514,7 +2634,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Control) GetCertify() *Certificate {
@@ -2720,7 +2840,7 @@ type Unchecked struct {
 
 func (x *Unchecked) Reset() {
 	*x = Unchecked{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2732,7 +2852,7 @@ func (x *Unchecked) String() string {
 func (*Unchecked) ProtoMessage() {}
 
 func (x *Unchecked) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2745,7 +2865,7 @@ func (x *Unchecked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unchecked.ProtoReflect.Descriptor instead.
 func (*Unchecked) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Unchecked) GetFirstRound() uint64 {
@@ -2787,7 +2907,7 @@ type Promotion struct {
 
 func (x *Promotion) Reset() {
 	*x = Promotion{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2799,7 +2919,7 @@ func (x *Promotion) String() string {
 func (*Promotion) ProtoMessage() {}
 
 func (x *Promotion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2812,7 +2932,7 @@ func (x *Promotion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promotion.ProtoReflect.Descriptor instead.
 func (*Promotion) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Promotion) GetSeat() uint32 {
@@ -2841,7 +2961,7 @@ type Seating struct {
 
 func (x *Seating) Reset() {
 	*x = Seating{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2853,7 +2973,7 @@ func (x *Seating) String() string {
 func (*Seating) ProtoMessage() {}
 
 func (x *Seating) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2866,7 +2986,7 @@ func (x *Seating) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seating.ProtoReflect.Descriptor instead.
 func (*Seating) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Seating) GetIndex() uint32 {
@@ -2904,7 +3024,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2916,7 +3036,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2929,7 +3049,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Seat) GetExecutor() string {
@@ -3014,7 +3134,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3026,7 +3146,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3039,7 +3159,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Certificate) GetNumber() uint64 {
@@ -3135,7 +3255,7 @@ type Certificates struct {
 
 func (x *Certificates) Reset() {
 	*x = Certificates{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3147,7 +3267,7 @@ func (x *Certificates) String() string {
 func (*Certificates) ProtoMessage() {}
 
 func (x *Certificates) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3160,7 +3280,7 @@ func (x *Certificates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificates.ProtoReflect.Descriptor instead.
 func (*Certificates) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Certificates) GetCertificates() []*Certificate {
@@ -3183,7 +3303,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3195,7 +3315,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3208,7 +3328,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Audit) GetStart() []byte {
@@ -3244,7 +3364,7 @@ type Tie struct {
 
 func (x *Tie) Reset() {
 	*x = Tie{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3256,7 +3376,7 @@ func (x *Tie) String() string {
 func (*Tie) ProtoMessage() {}
 
 func (x *Tie) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3269,7 +3389,7 @@ func (x *Tie) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tie.ProtoReflect.Descriptor instead.
 func (*Tie) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Tie) GetCheckpoint() uint64 {
@@ -3309,7 +3429,7 @@ type Suspect struct {
 
 func (x *Suspect) Reset() {
 	*x = Suspect{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3321,7 +3441,7 @@ func (x *Suspect) String() string {
 func (*Suspect) ProtoMessage() {}
 
 func (x *Suspect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3334,7 +3454,7 @@ func (x *Suspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspect.ProtoReflect.Descriptor instead.
 func (*Suspect) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Suspect) GetExecutor() string {
@@ -3406,7 +3526,7 @@ type Dissent struct {
 
 func (x *Dissent) Reset() {
 	*x = Dissent{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3418,7 +3538,7 @@ func (x *Dissent) String() string {
 func (*Dissent) ProtoMessage() {}
 
 func (x *Dissent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3431,7 +3551,7 @@ func (x *Dissent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dissent.ProtoReflect.Descriptor instead.
 func (*Dissent) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Dissent) GetSerial() uint64 {
@@ -3547,7 +3667,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3559,7 +3679,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3572,7 +3692,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Replay) GetSerial() uint64 {
@@ -3627,7 +3747,7 @@ type Replayed struct {
 
 func (x *Replayed) Reset() {
 	*x = Replayed{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3639,7 +3759,7 @@ func (x *Replayed) String() string {
 func (*Replayed) ProtoMessage() {}
 
 func (x *Replayed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3652,7 +3772,7 @@ func (x *Replayed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replayed.ProtoReflect.Descriptor instead.
 func (*Replayed) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Replayed) GetSerial() uint64 {
@@ -3706,7 +3826,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3718,7 +3838,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3731,7 +3851,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Order) GetKind() Command_Kind {
@@ -3800,7 +3920,7 @@ type Ejection struct {
 
 func (x *Ejection) Reset() {
 	*x = Ejection{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3812,7 +3932,7 @@ func (x *Ejection) String() string {
 func (*Ejection) ProtoMessage() {}
 
 func (x *Ejection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3825,7 +3945,7 @@ func (x *Ejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ejection.ProtoReflect.Descriptor instead.
 func (*Ejection) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Ejection) GetExecutor() string {
@@ -3952,7 +4072,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3964,7 +4084,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3977,7 +4097,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Evidence) GetStatement() *Statement {
@@ -4004,7 +4124,7 @@ type Restoration struct {
 
 func (x *Restoration) Reset() {
 	*x = Restoration{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4016,7 +4136,7 @@ func (x *Restoration) String() string {
 func (*Restoration) ProtoMessage() {}
 
 func (x *Restoration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4029,7 +4149,7 @@ func (x *Restoration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restoration.ProtoReflect.Descriptor instead.
 func (*Restoration) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Restoration) GetSerial() uint64 {
@@ -4082,6 +4202,8 @@ type State struct {
 	RecoveredAt uint64 `protobuf:"varint,90,opt,name=recovered_at,json=recoveredAt,proto3" json:"recovered_at,omitempty"`
 	// The last round that the recovery took from those folders.
 	RecoveredThrough uint64 `protobuf:"varint,91,opt,name=recovered_through,json=recoveredThrough,proto3" json:"recovered_through,omitempty"`
+	// As in Life. It is the term of round 1, if that followed `begin`. A recovery keeps it.
+	BeganAt uint64 `protobuf:"varint,1701,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
 	// Not 0 once a recovery or an admission may have lost rounds.
 	LostBelow uint64 `protobuf:"varint,330,opt,name=lost_below,json=lostBelow,proto3" json:"lost_below,omitempty"`
 	// The Round.leap_at of the last of those.
@@ -4118,7 +4240,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4130,7 +4252,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4143,7 +4265,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *State) GetRound() uint64 {
@@ -4300,6 +4422,13 @@ func (x *State) GetRecoveredThrough() uint64 {
 	return 0
 }
 
+func (x *State) GetBeganAt() uint64 {
+	if x != nil {
+		return x.BeganAt
+	}
+	return 0
+}
+
 func (x *State) GetLostBelow() uint64 {
 	if x != nil {
 		return x.LostBelow
@@ -4421,7 +4550,7 @@ type Era struct {
 
 func (x *Era) Reset() {
 	*x = Era{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4433,7 +4562,7 @@ func (x *Era) String() string {
 func (*Era) ProtoMessage() {}
 
 func (x *Era) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4446,7 +4575,7 @@ func (x *Era) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Era.ProtoReflect.Descriptor instead.
 func (*Era) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Era) GetTerm() uint64 {
@@ -4491,7 +4620,7 @@ type StateCopy struct {
 
 func (x *StateCopy) Reset() {
 	*x = StateCopy{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4503,7 +4632,7 @@ func (x *StateCopy) String() string {
 func (*StateCopy) ProtoMessage() {}
 
 func (x *StateCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4516,7 +4645,7 @@ func (x *StateCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateCopy.ProtoReflect.Descriptor instead.
 func (*StateCopy) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StateCopy) GetState() []byte {
@@ -4545,7 +4674,7 @@ type KeptState struct {
 
 func (x *KeptState) Reset() {
 	*x = KeptState{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4557,7 +4686,7 @@ func (x *KeptState) String() string {
 func (*KeptState) ProtoMessage() {}
 
 func (x *KeptState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4570,7 +4699,7 @@ func (x *KeptState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptState.ProtoReflect.Descriptor instead.
 func (*KeptState) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *KeptState) GetCopy() *StateCopy {
@@ -4614,7 +4743,7 @@ type Directive struct {
 
 func (x *Directive) Reset() {
 	*x = Directive{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4626,7 +4755,7 @@ func (x *Directive) String() string {
 func (*Directive) ProtoMessage() {}
 
 func (x *Directive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4639,7 +4768,7 @@ func (x *Directive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directive.ProtoReflect.Descriptor instead.
 func (*Directive) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Directive) GetId() string {
@@ -4729,7 +4858,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4741,7 +4870,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4754,7 +4883,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Counters) GetReads() uint64 {
@@ -4818,7 +4947,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4830,7 +4959,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4843,7 +4972,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Delivery) GetNumber() uint64 {
@@ -4907,7 +5036,7 @@ type Preview struct {
 
 func (x *Preview) Reset() {
 	*x = Preview{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4919,7 +5048,7 @@ func (x *Preview) String() string {
 func (*Preview) ProtoMessage() {}
 
 func (x *Preview) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4932,7 +5061,7 @@ func (x *Preview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preview.ProtoReflect.Descriptor instead.
 func (*Preview) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Preview) GetNumber() uint64 {
@@ -4960,7 +5089,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4972,7 +5101,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4985,7 +5114,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{41}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Placement) GetRound() uint64 {
@@ -5017,7 +5146,7 @@ type Deliveries struct {
 
 func (x *Deliveries) Reset() {
 	*x = Deliveries{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5029,7 +5158,7 @@ func (x *Deliveries) String() string {
 func (*Deliveries) ProtoMessage() {}
 
 func (x *Deliveries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5042,7 +5171,7 @@ func (x *Deliveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliveries.ProtoReflect.Descriptor instead.
 func (*Deliveries) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{42}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Deliveries) GetDeliveries() []*Delivery {
@@ -5091,7 +5220,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5103,7 +5232,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5116,7 +5245,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{43}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -5149,7 +5278,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5161,7 +5290,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5174,7 +5303,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{44}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Reply) GetBundle() uint64 {
@@ -5224,7 +5353,7 @@ type Replies struct {
 
 func (x *Replies) Reset() {
 	*x = Replies{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5236,7 +5365,7 @@ func (x *Replies) String() string {
 func (*Replies) ProtoMessage() {}
 
 func (x *Replies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5249,7 +5378,7 @@ func (x *Replies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replies.ProtoReflect.Descriptor instead.
 func (*Replies) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{45}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Replies) GetGateway() string {
@@ -5286,7 +5415,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5298,7 +5427,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5311,7 +5440,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{46}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Relay) GetExecutor() string {
@@ -5358,7 +5487,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5370,7 +5499,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5383,7 +5512,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{47}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Dispute) GetRound() uint64 {
@@ -5438,7 +5567,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5450,7 +5579,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5463,7 +5592,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{48}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Statement) GetKind() Statement_Kind {
@@ -5527,7 +5656,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5539,7 +5668,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5552,7 +5681,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{49}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Vote) GetStatement() *Statement {
@@ -5585,7 +5714,7 @@ type Reports struct {
 
 func (x *Reports) Reset() {
 	*x = Reports{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5597,7 +5726,7 @@ func (x *Reports) String() string {
 func (*Reports) ProtoMessage() {}
 
 func (x *Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5610,7 +5739,7 @@ func (x *Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reports.ProtoReflect.Descriptor instead.
 func (*Reports) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{50}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Reports) GetTimers() []uint64 {
@@ -5655,7 +5784,7 @@ type Complaint struct {
 
 func (x *Complaint) Reset() {
 	*x = Complaint{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5667,7 +5796,7 @@ func (x *Complaint) String() string {
 func (*Complaint) ProtoMessage() {}
 
 func (x *Complaint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5680,7 +5809,7 @@ func (x *Complaint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Complaint.ProtoReflect.Descriptor instead.
 func (*Complaint) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{51}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Complaint) GetStatements() []*Statement {
@@ -5738,7 +5867,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5750,7 +5879,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5763,7 +5892,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{52}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Status) GetPhase() Status_Phase {
@@ -5891,7 +6020,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5903,7 +6032,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5916,7 +6045,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{53}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Progress) GetShare() float64 {
@@ -5959,7 +6088,7 @@ type Opening struct {
 
 func (x *Opening) Reset() {
 	*x = Opening{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5971,7 +6100,7 @@ func (x *Opening) String() string {
 func (*Opening) ProtoMessage() {}
 
 func (x *Opening) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5984,7 +6113,7 @@ func (x *Opening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opening.ProtoReflect.Descriptor instead.
 func (*Opening) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{54}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Opening) GetSeconds() uint32 {
@@ -6020,7 +6149,7 @@ type CheckpointRequest struct {
 
 func (x *CheckpointRequest) Reset() {
 	*x = CheckpointRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6032,7 +6161,7 @@ func (x *CheckpointRequest) String() string {
 func (*CheckpointRequest) ProtoMessage() {}
 
 func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6045,7 +6174,7 @@ func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{55}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *CheckpointRequest) GetNumber() uint64 {
@@ -6083,7 +6212,7 @@ type CheckpointPart struct {
 
 func (x *CheckpointPart) Reset() {
 	*x = CheckpointPart{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6095,7 +6224,7 @@ func (x *CheckpointPart) String() string {
 func (*CheckpointPart) ProtoMessage() {}
 
 func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6108,7 +6237,7 @@ func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointPart.ProtoReflect.Descriptor instead.
 func (*CheckpointPart) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{56}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *CheckpointPart) GetNumber() uint64 {
@@ -6161,7 +6290,7 @@ type RangeRequest struct {
 
 func (x *RangeRequest) Reset() {
 	*x = RangeRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6173,7 +6302,7 @@ func (x *RangeRequest) String() string {
 func (*RangeRequest) ProtoMessage() {}
 
 func (x *RangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6186,7 +6315,7 @@ func (x *RangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeRequest.ProtoReflect.Descriptor instead.
 func (*RangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{57}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *RangeRequest) GetCheckpoint() uint64 {
@@ -6238,7 +6367,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6250,7 +6379,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6263,7 +6392,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{58}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Range) GetRequest() *RangeRequest {
@@ -6304,7 +6433,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6316,7 +6445,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6329,7 +6458,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{59}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *HeadRequest) GetNonce() uint64 {
@@ -6353,7 +6482,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6365,7 +6494,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6378,7 +6507,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{60}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Head) GetNonce() uint64 {
@@ -6421,7 +6550,7 @@ type LeadCheck struct {
 
 func (x *LeadCheck) Reset() {
 	*x = LeadCheck{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6433,7 +6562,7 @@ func (x *LeadCheck) String() string {
 func (*LeadCheck) ProtoMessage() {}
 
 func (x *LeadCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6446,7 +6575,7 @@ func (x *LeadCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeadCheck.ProtoReflect.Descriptor instead.
 func (*LeadCheck) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{61}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *LeadCheck) GetTerm() uint64 {
@@ -6476,7 +6605,7 @@ type LeadAnswer struct {
 
 func (x *LeadAnswer) Reset() {
 	*x = LeadAnswer{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6488,7 +6617,7 @@ func (x *LeadAnswer) String() string {
 func (*LeadAnswer) ProtoMessage() {}
 
 func (x *LeadAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6501,7 +6630,7 @@ func (x *LeadAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeadAnswer.ProtoReflect.Descriptor instead.
 func (*LeadAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{62}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *LeadAnswer) GetTerm() uint64 {
@@ -6545,7 +6674,7 @@ type ClockProbe struct {
 
 func (x *ClockProbe) Reset() {
 	*x = ClockProbe{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6557,7 +6686,7 @@ func (x *ClockProbe) String() string {
 func (*ClockProbe) ProtoMessage() {}
 
 func (x *ClockProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6570,7 +6699,7 @@ func (x *ClockProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockProbe.ProtoReflect.Descriptor instead.
 func (*ClockProbe) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{63}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ClockProbe) GetSerial() uint64 {
@@ -6641,7 +6770,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6653,7 +6782,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6666,7 +6795,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{64}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Reading) GetSerial() uint64 {
@@ -6738,7 +6867,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6750,7 +6879,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6763,7 +6892,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{65}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Ping) GetSentAt() int64 {
@@ -6790,7 +6919,7 @@ type Echo struct {
 
 func (x *Echo) Reset() {
 	*x = Echo{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[66]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6802,7 +6931,7 @@ func (x *Echo) String() string {
 func (*Echo) ProtoMessage() {}
 
 func (x *Echo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[66]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6815,7 +6944,7 @@ func (x *Echo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo.ProtoReflect.Descriptor instead.
 func (*Echo) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{66}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Echo) GetSentAt() int64 {
@@ -6844,7 +6973,7 @@ type Fitness struct {
 
 func (x *Fitness) Reset() {
 	*x = Fitness{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[67]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6856,7 +6985,7 @@ func (x *Fitness) String() string {
 func (*Fitness) ProtoMessage() {}
 
 func (x *Fitness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[67]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6869,7 +6998,7 @@ func (x *Fitness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fitness.ProtoReflect.Descriptor instead.
 func (*Fitness) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{67}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Fitness) GetReaches() []string {
@@ -6923,7 +7052,7 @@ type Headway struct {
 
 func (x *Headway) Reset() {
 	*x = Headway{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[68]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6935,7 +7064,7 @@ func (x *Headway) String() string {
 func (*Headway) ProtoMessage() {}
 
 func (x *Headway) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[68]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6948,7 +7077,7 @@ func (x *Headway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Headway.ProtoReflect.Descriptor instead.
 func (*Headway) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{68}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Headway) GetTerm() uint64 {
@@ -6996,7 +7125,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[69]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7008,7 +7137,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[69]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7021,7 +7150,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{69}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Inquiry) GetInstance() uint64 {
@@ -7067,14 +7196,16 @@ type Standing struct {
 	Pending   bool `protobuf:"varint,8,opt,name=pending,proto3" json:"pending,omitempty"`
 	Refilling bool `protobuf:"varint,9,opt,name=refilling,proto3" json:"refilling,omitempty"`
 	// The revocations in its log, unless the asker has been told of them.
-	Revoked       []string `protobuf:"bytes,712,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	Revoked []string `protobuf:"bytes,712,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	// Earlier releases send none.
+	Founding      *Founding `protobuf:"bytes,1701,opt,name=founding,proto3" json:"founding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[70]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7086,7 +7217,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[70]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7099,7 +7230,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{70}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Standing) GetInstance() uint64 {
@@ -7172,6 +7303,13 @@ func (x *Standing) GetRevoked() []string {
 	return nil
 }
 
+func (x *Standing) GetFounding() *Founding {
+	if x != nil {
+		return x.Founding
+	}
+	return nil
+}
+
 // Membership is a rejoin.Change.
 type Membership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -7184,7 +7322,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[71]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7196,7 +7334,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[71]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7209,7 +7347,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{71}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Membership) GetGenerations() []uint32 {
@@ -7242,7 +7380,7 @@ type Processes struct {
 
 func (x *Processes) Reset() {
 	*x = Processes{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[72]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7254,7 +7392,7 @@ func (x *Processes) String() string {
 func (*Processes) ProtoMessage() {}
 
 func (x *Processes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[72]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7267,7 +7405,7 @@ func (x *Processes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Processes.ProtoReflect.Descriptor instead.
 func (*Processes) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{72}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Processes) GetProcesses() []*Process {
@@ -7316,13 +7454,15 @@ type DisposalReport struct {
 	Silences     []*Silence  `protobuf:"bytes,913,rep,name=silences,proto3" json:"silences,omitempty"`
 	// The monitor's log has rounds, and needs no rules older than meta.OldestRules. One of 0.6.0 does not say.
 	BroughtForward bool `protobuf:"varint,914,opt,name=brought_forward,json=broughtForward,proto3" json:"brought_forward,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// That of the monitor's log, once it has committed a round of its own.
+	Life          *Life `protobuf:"bytes,1701,opt,name=life,proto3" json:"life,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DisposalReport) Reset() {
 	*x = DisposalReport{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[73]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7334,7 +7474,7 @@ func (x *DisposalReport) String() string {
 func (*DisposalReport) ProtoMessage() {}
 
 func (x *DisposalReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[73]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7347,7 +7487,7 @@ func (x *DisposalReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DisposalReport.ProtoReflect.Descriptor instead.
 func (*DisposalReport) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{73}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *DisposalReport) GetAskedAt() int64 {
@@ -7413,6 +7553,13 @@ func (x *DisposalReport) GetBroughtForward() bool {
 	return false
 }
 
+func (x *DisposalReport) GetLife() *Life {
+	if x != nil {
+		return x.Life
+	}
+	return nil
+}
+
 // Silence is how long a monitor has not heard the warden of a node, if that is a second or more.
 type Silence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -7425,7 +7572,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[74]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7437,7 +7584,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[74]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7450,7 +7597,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{74}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Silence) GetNode() string {
@@ -7485,7 +7632,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[75]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7497,7 +7644,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[75]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7510,7 +7657,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{75}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Reach) GetCertified() uint64 {
@@ -7574,13 +7721,15 @@ type Process struct {
 	KeepBytes *uint64 `protobuf:"varint,930,opt,name=keep_bytes,json=keepBytes,proto3,oneof" json:"keep_bytes,omitempty"`
 	// Its warden has yet to note, in the machine's folder, that the cell has begun.
 	FoundingUnnoted bool `protobuf:"varint,1501,opt,name=founding_unnoted,json=foundingUnnoted,proto3" json:"founding_unnoted,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A store of another life of the cell, which is kept beside the executor's folder.
+	FormerStore   string `protobuf:"bytes,1701,opt,name=former_store,json=formerStore,proto3" json:"former_store,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Process) Reset() {
 	*x = Process{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[76]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7592,7 +7741,7 @@ func (x *Process) String() string {
 func (*Process) ProtoMessage() {}
 
 func (x *Process) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[76]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7605,7 +7754,7 @@ func (x *Process) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Process.ProtoReflect.Descriptor instead.
 func (*Process) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{76}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Process) GetId() string {
@@ -7790,6 +7939,13 @@ func (x *Process) GetFoundingUnnoted() bool {
 	return false
 }
 
+func (x *Process) GetFormerStore() string {
+	if x != nil {
+		return x.FormerStore
+	}
+	return ""
+}
+
 // View is the leader's picture of the cell. Its seats are committed state.
 type View struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -7847,7 +8003,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[77]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7859,7 +8015,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[77]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7872,7 +8028,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{77}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *View) GetTerm() uint64 {
@@ -8124,7 +8280,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[78]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8136,7 +8292,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[78]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8149,7 +8305,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{78}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Member) GetId() string {
@@ -8250,7 +8406,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[79]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8262,7 +8418,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[79]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8275,7 +8431,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{79}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *History) GetEjections() []*Ejection {
@@ -8334,7 +8490,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[80]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8346,7 +8502,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[80]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8359,7 +8515,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{80}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Command) GetId() uint64 {
@@ -8480,7 +8636,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[81]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8492,7 +8648,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[81]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8505,7 +8661,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{81}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -8548,7 +8704,7 @@ type JournalEntry struct {
 
 func (x *JournalEntry) Reset() {
 	*x = JournalEntry{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[82]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8560,7 +8716,7 @@ func (x *JournalEntry) String() string {
 func (*JournalEntry) ProtoMessage() {}
 
 func (x *JournalEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[82]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8573,7 +8729,7 @@ func (x *JournalEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalEntry.ProtoReflect.Descriptor instead.
 func (*JournalEntry) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{82}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *JournalEntry) GetNumber() uint64 {
@@ -8642,7 +8798,7 @@ type CellLayout_Node struct {
 
 func (x *CellLayout_Node) Reset() {
 	*x = CellLayout_Node{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[83]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8654,7 +8810,7 @@ func (x *CellLayout_Node) String() string {
 func (*CellLayout_Node) ProtoMessage() {}
 
 func (x *CellLayout_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[83]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8667,7 +8823,7 @@ func (x *CellLayout_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellLayout_Node.ProtoReflect.Descriptor instead.
 func (*CellLayout_Node) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{15, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *CellLayout_Node) GetId() string {
@@ -8737,7 +8893,7 @@ type Tie_Claim struct {
 
 func (x *Tie_Claim) Reset() {
 	*x = Tie_Claim{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[84]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8749,7 +8905,7 @@ func (x *Tie_Claim) String() string {
 func (*Tie_Claim) ProtoMessage() {}
 
 func (x *Tie_Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[84]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8762,7 +8918,7 @@ func (x *Tie_Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tie_Claim.ProtoReflect.Descriptor instead.
 func (*Tie_Claim) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{24, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{26, 0}
 }
 
 func (x *Tie_Claim) GetExecutor() string {
@@ -8797,7 +8953,7 @@ type Suspect_Span struct {
 
 func (x *Suspect_Span) Reset() {
 	*x = Suspect_Span{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[85]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8809,7 +8965,7 @@ func (x *Suspect_Span) String() string {
 func (*Suspect_Span) ProtoMessage() {}
 
 func (x *Suspect_Span) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[85]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8822,7 +8978,7 @@ func (x *Suspect_Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspect_Span.ProtoReflect.Descriptor instead.
 func (*Suspect_Span) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{25, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{27, 0}
 }
 
 func (x *Suspect_Span) GetStart() []byte {
@@ -8856,7 +9012,7 @@ type Dissent_Check struct {
 
 func (x *Dissent_Check) Reset() {
 	*x = Dissent_Check{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[86]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8868,7 +9024,7 @@ func (x *Dissent_Check) String() string {
 func (*Dissent_Check) ProtoMessage() {}
 
 func (x *Dissent_Check) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[86]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8881,7 +9037,7 @@ func (x *Dissent_Check) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dissent_Check.ProtoReflect.Descriptor instead.
 func (*Dissent_Check) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{26, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{28, 0}
 }
 
 func (x *Dissent_Check) GetExecutor() string {
@@ -8930,7 +9086,7 @@ var File_internal_core_wire_wire_proto protoreflect.FileDescriptor
 
 const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/core/wire/wire.proto\x12\x0fledgerline.wire\"\xac\x12\n" +
+	"\x1dinternal/core/wire/wire.proto\x12\x0fledgerline.wire\"\xc1\x12\n" +
 	"\aMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x12>\n" +
 	"\vclock_probe\x18\x02 \x01(\v2\x1b.ledgerline.wire.ClockProbeH\x00R\n" +
@@ -8983,8 +9139,15 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\tinstances\x18? \x03(\x06R\tinstances\x12\x17\n" +
 	"\x06stints\x18\xdc\v \x03(\x06R\x06stints\x12\x1b\n" +
 	"\ton_a_word\x18\xe6\v \x01(\bR\aonAWord\x12*\n" +
-	"\x10owed_revocations\x18\xf0\v \x03(\tR\x0fowedRevocationsB\x06\n" +
-	"\x04bodyJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xe7\x01\n" +
+	"\x10owed_revocations\x18\xf0\v \x03(\tR\x0fowedRevocations\x12\x13\n" +
+	"\x04life\x18\xa5\r \x01(\x04R\x04lifeB\x06\n" +
+	"\x04bodyJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"1\n" +
+	"\x04Life\x12\x0e\n" +
+	"\x02at\x18\x01 \x01(\x04R\x02at\x12\x19\n" +
+	"\bbegan_at\x18\x02 \x01(\x04R\abeganAt\"`\n" +
+	"\bFounding\x12\x1b\n" +
+	"\tbegins_at\x18\x01 \x01(\x04R\bbeginsAt\x127\n" +
+	"\bfounders\x18\x02 \x01(\v2\x1b.ledgerline.wire.MembershipR\bfounders\"\xe7\x01\n" +
 	"\x06Bundle\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
@@ -9299,7 +9462,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\vRestoration\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1f\n" +
 	"\vrestored_ms\x18\x02 \x01(\rR\n" +
-	"restoredMs\"\x98\v\n" +
+	"restoredMs\"\xb4\v\n" +
 	"\x05State\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1b\n" +
@@ -9328,7 +9491,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05rules\x18P \x01(\rR\x05rules\x12\x1c\n" +
 	"\tmigrating\x18R \x01(\bR\tmigrating\x12!\n" +
 	"\frecovered_at\x18Z \x01(\x04R\vrecoveredAt\x12+\n" +
-	"\x11recovered_through\x18[ \x01(\x04R\x10recoveredThrough\x12\x1e\n" +
+	"\x11recovered_through\x18[ \x01(\x04R\x10recoveredThrough\x12\x1a\n" +
+	"\bbegan_at\x18\xa5\r \x01(\x04R\abeganAt\x12\x1e\n" +
 	"\n" +
 	"lost_below\x18\xca\x02 \x01(\x04R\tlostBelow\x12\x1a\n" +
 	"\bleapt_at\x18\xcf\x02 \x01(\x03R\aleaptAt\x12$\n" +
@@ -9578,7 +9742,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12-\n" +
 	"\x04last\x18\x02 \x01(\v2\x19.ledgerline.wire.PositionR\x04last\x12\x1a\n" +
 	"\brepeated\x18\x03 \x01(\bR\brepeated\x12!\n" +
-	"\vrevocations\x18\xc8\x05 \x01(\aR\vrevocations\"\xb7\x02\n" +
+	"\vrevocations\x18\xc8\x05 \x01(\aR\vrevocations\"\xef\x02\n" +
 	"\bStanding\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12-\n" +
@@ -9589,7 +9753,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05blank\x18\a \x01(\bR\x05blank\x12\x18\n" +
 	"\apending\x18\b \x01(\bR\apending\x12\x1c\n" +
 	"\trefilling\x18\t \x01(\bR\trefilling\x12\x19\n" +
-	"\arevoked\x18\xc8\x05 \x03(\tR\arevoked\"X\n" +
+	"\arevoked\x18\xc8\x05 \x03(\tR\arevoked\x126\n" +
+	"\bfounding\x18\xa5\r \x01(\v2\x19.ledgerline.wire.FoundingR\bfounding\"X\n" +
 	"\n" +
 	"Membership\x12 \n" +
 	"\vgenerations\x18\x03 \x03(\rR\vgenerations\x12\x1c\n" +
@@ -9598,7 +9763,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\tprocesses\x18\x01 \x03(\v2\x18.ledgerline.wire.ProcessR\tprocesses\x12\x19\n" +
 	"\basked_at\x18F \x01(\x03R\aaskedAt\x12*\n" +
 	"\x10layout_signature\x18\x8e\a \x01(\fR\x0flayoutSignature\x124\n" +
-	"\x06offers\x18\x8f\a \x03(\v2\x1b.ledgerline.wire.CellLayoutR\x06offers\"\xc1\x03\n" +
+	"\x06offers\x18\x8f\a \x03(\v2\x1b.ledgerline.wire.CellLayoutR\x06offers\"\xed\x03\n" +
 	"\x0eDisposalReport\x12\x19\n" +
 	"\basked_at\x18\x01 \x01(\x03R\aaskedAt\x12:\n" +
 	"\n" +
@@ -9610,14 +9775,15 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\rlayout_serial\x18\x8f\a \x01(\x04R\flayoutSerial\x124\n" +
 	"\x06layout\x18\x90\a \x01(\v2\x1b.ledgerline.wire.CellLayoutR\x06layout\x125\n" +
 	"\bsilences\x18\x91\a \x03(\v2\x18.ledgerline.wire.SilenceR\bsilences\x12(\n" +
-	"\x0fbrought_forward\x18\x92\a \x01(\bR\x0ebroughtForward\"O\n" +
+	"\x0fbrought_forward\x18\x92\a \x01(\bR\x0ebroughtForward\x12*\n" +
+	"\x04life\x18\xa5\r \x01(\v2\x15.ledgerline.wire.LifeR\x04life\"O\n" +
 	"\aSilence\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12\x16\n" +
 	"\x06millis\x18\x03 \x01(\x04R\x06millis\"H\n" +
 	"\x05Reach\x12\x1c\n" +
 	"\tcertified\x18\x01 \x01(\x04R\tcertified\x12!\n" +
-	"\frecovered_at\x18\x02 \x01(\x04R\vrecoveredAt\"\xa0\x06\n" +
+	"\frecovered_at\x18\x02 \x01(\x04R\vrecoveredAt\"\xc4\x06\n" +
 	"\aProcess\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12\x10\n" +
@@ -9653,7 +9819,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	" \x01(\x04H\x00R\troomBytes\x88\x01\x01\x12#\n" +
 	"\n" +
 	"keep_bytes\x18\xa2\a \x01(\x04H\x01R\tkeepBytes\x88\x01\x01\x12*\n" +
-	"\x10founding_unnoted\x18\xdd\v \x01(\bR\x0ffoundingUnnotedB\r\n" +
+	"\x10founding_unnoted\x18\xdd\v \x01(\bR\x0ffoundingUnnoted\x12\"\n" +
+	"\fformer_store\x18\xa5\r \x01(\tR\vformerStoreB\r\n" +
 	"\v_room_bytesB\r\n" +
 	"\v_keep_bytes\"\xb8\b\n" +
 	"\x04View\x12\x12\n" +
@@ -9792,7 +9959,7 @@ func file_internal_core_wire_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_wire_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 87)
+var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 89)
 var file_internal_core_wire_wire_proto_goTypes = []any{
 	(Refusal_Reason)(0),        // 0: ledgerline.wire.Refusal.Reason
 	(Dissent_Check_Outcome)(0), // 1: ledgerline.wire.Dissent.Check.Outcome
@@ -9802,237 +9969,242 @@ var file_internal_core_wire_wire_proto_goTypes = []any{
 	(Member_Role)(0),           // 5: ledgerline.wire.Member.Role
 	(Command_Kind)(0),          // 6: ledgerline.wire.Command.Kind
 	(*Message)(nil),            // 7: ledgerline.wire.Message
-	(*Bundle)(nil),             // 8: ledgerline.wire.Bundle
-	(*Submission)(nil),         // 9: ledgerline.wire.Submission
-	(*Unresolved)(nil),         // 10: ledgerline.wire.Unresolved
-	(*Demand)(nil),             // 11: ledgerline.wire.Demand
-	(*Budget)(nil),             // 12: ledgerline.wire.Budget
-	(*Callers)(nil),            // 13: ledgerline.wire.Callers
-	(*Receipt)(nil),            // 14: ledgerline.wire.Receipt
-	(*Omission)(nil),           // 15: ledgerline.wire.Omission
-	(*Resend)(nil),             // 16: ledgerline.wire.Resend
-	(*Notice)(nil),             // 17: ledgerline.wire.Notice
-	(*Spared)(nil),             // 18: ledgerline.wire.Spared
-	(*Confirmation)(nil),       // 19: ledgerline.wire.Confirmation
-	(*Refusal)(nil),            // 20: ledgerline.wire.Refusal
-	(*Round)(nil),              // 21: ledgerline.wire.Round
-	(*CellLayout)(nil),         // 22: ledgerline.wire.CellLayout
-	(*Control)(nil),            // 23: ledgerline.wire.Control
-	(*Unchecked)(nil),          // 24: ledgerline.wire.Unchecked
-	(*Promotion)(nil),          // 25: ledgerline.wire.Promotion
-	(*Seating)(nil),            // 26: ledgerline.wire.Seating
-	(*Seat)(nil),               // 27: ledgerline.wire.Seat
-	(*Certificate)(nil),        // 28: ledgerline.wire.Certificate
-	(*Certificates)(nil),       // 29: ledgerline.wire.Certificates
-	(*Audit)(nil),              // 30: ledgerline.wire.Audit
-	(*Tie)(nil),                // 31: ledgerline.wire.Tie
-	(*Suspect)(nil),            // 32: ledgerline.wire.Suspect
-	(*Dissent)(nil),            // 33: ledgerline.wire.Dissent
-	(*Replay)(nil),             // 34: ledgerline.wire.Replay
-	(*Replayed)(nil),           // 35: ledgerline.wire.Replayed
-	(*Order)(nil),              // 36: ledgerline.wire.Order
-	(*Ejection)(nil),           // 37: ledgerline.wire.Ejection
-	(*Evidence)(nil),           // 38: ledgerline.wire.Evidence
-	(*Restoration)(nil),        // 39: ledgerline.wire.Restoration
-	(*State)(nil),              // 40: ledgerline.wire.State
-	(*Era)(nil),                // 41: ledgerline.wire.Era
-	(*StateCopy)(nil),          // 42: ledgerline.wire.StateCopy
-	(*KeptState)(nil),          // 43: ledgerline.wire.KeptState
-	(*Directive)(nil),          // 44: ledgerline.wire.Directive
-	(*Counters)(nil),           // 45: ledgerline.wire.Counters
-	(*Delivery)(nil),           // 46: ledgerline.wire.Delivery
-	(*Preview)(nil),            // 47: ledgerline.wire.Preview
-	(*Placement)(nil),          // 48: ledgerline.wire.Placement
-	(*Deliveries)(nil),         // 49: ledgerline.wire.Deliveries
-	(*Position)(nil),           // 50: ledgerline.wire.Position
-	(*Reply)(nil),              // 51: ledgerline.wire.Reply
-	(*Replies)(nil),            // 52: ledgerline.wire.Replies
-	(*Relay)(nil),              // 53: ledgerline.wire.Relay
-	(*Dispute)(nil),            // 54: ledgerline.wire.Dispute
-	(*Statement)(nil),          // 55: ledgerline.wire.Statement
-	(*Vote)(nil),               // 56: ledgerline.wire.Vote
-	(*Reports)(nil),            // 57: ledgerline.wire.Reports
-	(*Complaint)(nil),          // 58: ledgerline.wire.Complaint
-	(*Status)(nil),             // 59: ledgerline.wire.Status
-	(*Progress)(nil),           // 60: ledgerline.wire.Progress
-	(*Opening)(nil),            // 61: ledgerline.wire.Opening
-	(*CheckpointRequest)(nil),  // 62: ledgerline.wire.CheckpointRequest
-	(*CheckpointPart)(nil),     // 63: ledgerline.wire.CheckpointPart
-	(*RangeRequest)(nil),       // 64: ledgerline.wire.RangeRequest
-	(*Range)(nil),              // 65: ledgerline.wire.Range
-	(*HeadRequest)(nil),        // 66: ledgerline.wire.HeadRequest
-	(*Head)(nil),               // 67: ledgerline.wire.Head
-	(*LeadCheck)(nil),          // 68: ledgerline.wire.LeadCheck
-	(*LeadAnswer)(nil),         // 69: ledgerline.wire.LeadAnswer
-	(*ClockProbe)(nil),         // 70: ledgerline.wire.ClockProbe
-	(*Reading)(nil),            // 71: ledgerline.wire.Reading
-	(*Ping)(nil),               // 72: ledgerline.wire.Ping
-	(*Echo)(nil),               // 73: ledgerline.wire.Echo
-	(*Fitness)(nil),            // 74: ledgerline.wire.Fitness
-	(*Headway)(nil),            // 75: ledgerline.wire.Headway
-	(*Inquiry)(nil),            // 76: ledgerline.wire.Inquiry
-	(*Standing)(nil),           // 77: ledgerline.wire.Standing
-	(*Membership)(nil),         // 78: ledgerline.wire.Membership
-	(*Processes)(nil),          // 79: ledgerline.wire.Processes
-	(*DisposalReport)(nil),     // 80: ledgerline.wire.DisposalReport
-	(*Silence)(nil),            // 81: ledgerline.wire.Silence
-	(*Reach)(nil),              // 82: ledgerline.wire.Reach
-	(*Process)(nil),            // 83: ledgerline.wire.Process
-	(*View)(nil),               // 84: ledgerline.wire.View
-	(*Member)(nil),             // 85: ledgerline.wire.Member
-	(*History)(nil),            // 86: ledgerline.wire.History
-	(*Command)(nil),            // 87: ledgerline.wire.Command
-	(*Outcome)(nil),            // 88: ledgerline.wire.Outcome
-	(*JournalEntry)(nil),       // 89: ledgerline.wire.JournalEntry
-	(*CellLayout_Node)(nil),    // 90: ledgerline.wire.CellLayout.Node
-	(*Tie_Claim)(nil),          // 91: ledgerline.wire.Tie.Claim
-	(*Suspect_Span)(nil),       // 92: ledgerline.wire.Suspect.Span
-	(*Dissent_Check)(nil),      // 93: ledgerline.wire.Dissent.Check
+	(*Life)(nil),               // 8: ledgerline.wire.Life
+	(*Founding)(nil),           // 9: ledgerline.wire.Founding
+	(*Bundle)(nil),             // 10: ledgerline.wire.Bundle
+	(*Submission)(nil),         // 11: ledgerline.wire.Submission
+	(*Unresolved)(nil),         // 12: ledgerline.wire.Unresolved
+	(*Demand)(nil),             // 13: ledgerline.wire.Demand
+	(*Budget)(nil),             // 14: ledgerline.wire.Budget
+	(*Callers)(nil),            // 15: ledgerline.wire.Callers
+	(*Receipt)(nil),            // 16: ledgerline.wire.Receipt
+	(*Omission)(nil),           // 17: ledgerline.wire.Omission
+	(*Resend)(nil),             // 18: ledgerline.wire.Resend
+	(*Notice)(nil),             // 19: ledgerline.wire.Notice
+	(*Spared)(nil),             // 20: ledgerline.wire.Spared
+	(*Confirmation)(nil),       // 21: ledgerline.wire.Confirmation
+	(*Refusal)(nil),            // 22: ledgerline.wire.Refusal
+	(*Round)(nil),              // 23: ledgerline.wire.Round
+	(*CellLayout)(nil),         // 24: ledgerline.wire.CellLayout
+	(*Control)(nil),            // 25: ledgerline.wire.Control
+	(*Unchecked)(nil),          // 26: ledgerline.wire.Unchecked
+	(*Promotion)(nil),          // 27: ledgerline.wire.Promotion
+	(*Seating)(nil),            // 28: ledgerline.wire.Seating
+	(*Seat)(nil),               // 29: ledgerline.wire.Seat
+	(*Certificate)(nil),        // 30: ledgerline.wire.Certificate
+	(*Certificates)(nil),       // 31: ledgerline.wire.Certificates
+	(*Audit)(nil),              // 32: ledgerline.wire.Audit
+	(*Tie)(nil),                // 33: ledgerline.wire.Tie
+	(*Suspect)(nil),            // 34: ledgerline.wire.Suspect
+	(*Dissent)(nil),            // 35: ledgerline.wire.Dissent
+	(*Replay)(nil),             // 36: ledgerline.wire.Replay
+	(*Replayed)(nil),           // 37: ledgerline.wire.Replayed
+	(*Order)(nil),              // 38: ledgerline.wire.Order
+	(*Ejection)(nil),           // 39: ledgerline.wire.Ejection
+	(*Evidence)(nil),           // 40: ledgerline.wire.Evidence
+	(*Restoration)(nil),        // 41: ledgerline.wire.Restoration
+	(*State)(nil),              // 42: ledgerline.wire.State
+	(*Era)(nil),                // 43: ledgerline.wire.Era
+	(*StateCopy)(nil),          // 44: ledgerline.wire.StateCopy
+	(*KeptState)(nil),          // 45: ledgerline.wire.KeptState
+	(*Directive)(nil),          // 46: ledgerline.wire.Directive
+	(*Counters)(nil),           // 47: ledgerline.wire.Counters
+	(*Delivery)(nil),           // 48: ledgerline.wire.Delivery
+	(*Preview)(nil),            // 49: ledgerline.wire.Preview
+	(*Placement)(nil),          // 50: ledgerline.wire.Placement
+	(*Deliveries)(nil),         // 51: ledgerline.wire.Deliveries
+	(*Position)(nil),           // 52: ledgerline.wire.Position
+	(*Reply)(nil),              // 53: ledgerline.wire.Reply
+	(*Replies)(nil),            // 54: ledgerline.wire.Replies
+	(*Relay)(nil),              // 55: ledgerline.wire.Relay
+	(*Dispute)(nil),            // 56: ledgerline.wire.Dispute
+	(*Statement)(nil),          // 57: ledgerline.wire.Statement
+	(*Vote)(nil),               // 58: ledgerline.wire.Vote
+	(*Reports)(nil),            // 59: ledgerline.wire.Reports
+	(*Complaint)(nil),          // 60: ledgerline.wire.Complaint
+	(*Status)(nil),             // 61: ledgerline.wire.Status
+	(*Progress)(nil),           // 62: ledgerline.wire.Progress
+	(*Opening)(nil),            // 63: ledgerline.wire.Opening
+	(*CheckpointRequest)(nil),  // 64: ledgerline.wire.CheckpointRequest
+	(*CheckpointPart)(nil),     // 65: ledgerline.wire.CheckpointPart
+	(*RangeRequest)(nil),       // 66: ledgerline.wire.RangeRequest
+	(*Range)(nil),              // 67: ledgerline.wire.Range
+	(*HeadRequest)(nil),        // 68: ledgerline.wire.HeadRequest
+	(*Head)(nil),               // 69: ledgerline.wire.Head
+	(*LeadCheck)(nil),          // 70: ledgerline.wire.LeadCheck
+	(*LeadAnswer)(nil),         // 71: ledgerline.wire.LeadAnswer
+	(*ClockProbe)(nil),         // 72: ledgerline.wire.ClockProbe
+	(*Reading)(nil),            // 73: ledgerline.wire.Reading
+	(*Ping)(nil),               // 74: ledgerline.wire.Ping
+	(*Echo)(nil),               // 75: ledgerline.wire.Echo
+	(*Fitness)(nil),            // 76: ledgerline.wire.Fitness
+	(*Headway)(nil),            // 77: ledgerline.wire.Headway
+	(*Inquiry)(nil),            // 78: ledgerline.wire.Inquiry
+	(*Standing)(nil),           // 79: ledgerline.wire.Standing
+	(*Membership)(nil),         // 80: ledgerline.wire.Membership
+	(*Processes)(nil),          // 81: ledgerline.wire.Processes
+	(*DisposalReport)(nil),     // 82: ledgerline.wire.DisposalReport
+	(*Silence)(nil),            // 83: ledgerline.wire.Silence
+	(*Reach)(nil),              // 84: ledgerline.wire.Reach
+	(*Process)(nil),            // 85: ledgerline.wire.Process
+	(*View)(nil),               // 86: ledgerline.wire.View
+	(*Member)(nil),             // 87: ledgerline.wire.Member
+	(*History)(nil),            // 88: ledgerline.wire.History
+	(*Command)(nil),            // 89: ledgerline.wire.Command
+	(*Outcome)(nil),            // 90: ledgerline.wire.Outcome
+	(*JournalEntry)(nil),       // 91: ledgerline.wire.JournalEntry
+	(*CellLayout_Node)(nil),    // 92: ledgerline.wire.CellLayout.Node
+	(*Tie_Claim)(nil),          // 93: ledgerline.wire.Tie.Claim
+	(*Suspect_Span)(nil),       // 94: ledgerline.wire.Suspect.Span
+	(*Dissent_Check)(nil),      // 95: ledgerline.wire.Dissent.Check
 }
 var file_internal_core_wire_wire_proto_depIdxs = []int32{
-	70,  // 0: ledgerline.wire.Message.clock_probe:type_name -> ledgerline.wire.ClockProbe
-	71,  // 1: ledgerline.wire.Message.reading:type_name -> ledgerline.wire.Reading
-	76,  // 2: ledgerline.wire.Message.inquiry:type_name -> ledgerline.wire.Inquiry
-	77,  // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
-	68,  // 4: ledgerline.wire.Message.lead_check:type_name -> ledgerline.wire.LeadCheck
-	69,  // 5: ledgerline.wire.Message.lead_answer:type_name -> ledgerline.wire.LeadAnswer
-	9,   // 6: ledgerline.wire.Message.submission:type_name -> ledgerline.wire.Submission
-	54,  // 7: ledgerline.wire.Message.dispute:type_name -> ledgerline.wire.Dispute
-	87,  // 8: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
-	84,  // 9: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
-	86,  // 10: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
-	20,  // 11: ledgerline.wire.Message.refusal:type_name -> ledgerline.wire.Refusal
-	53,  // 12: ledgerline.wire.Message.relay:type_name -> ledgerline.wire.Relay
-	88,  // 13: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
-	49,  // 14: ledgerline.wire.Message.deliveries:type_name -> ledgerline.wire.Deliveries
-	29,  // 15: ledgerline.wire.Message.certificates:type_name -> ledgerline.wire.Certificates
-	42,  // 16: ledgerline.wire.Message.state_copy:type_name -> ledgerline.wire.StateCopy
-	18,  // 17: ledgerline.wire.Message.spared:type_name -> ledgerline.wire.Spared
-	19,  // 18: ledgerline.wire.Message.confirmation:type_name -> ledgerline.wire.Confirmation
-	59,  // 19: ledgerline.wire.Message.status:type_name -> ledgerline.wire.Status
-	56,  // 20: ledgerline.wire.Message.vote:type_name -> ledgerline.wire.Vote
-	55,  // 21: ledgerline.wire.Message.statement:type_name -> ledgerline.wire.Statement
-	57,  // 22: ledgerline.wire.Message.reports:type_name -> ledgerline.wire.Reports
-	58,  // 23: ledgerline.wire.Message.complaint:type_name -> ledgerline.wire.Complaint
-	52,  // 24: ledgerline.wire.Message.replies:type_name -> ledgerline.wire.Replies
-	17,  // 25: ledgerline.wire.Message.notice:type_name -> ledgerline.wire.Notice
-	17,  // 26: ledgerline.wire.Message.recalls:type_name -> ledgerline.wire.Notice
-	62,  // 27: ledgerline.wire.Message.checkpoint_request:type_name -> ledgerline.wire.CheckpointRequest
-	63,  // 28: ledgerline.wire.Message.checkpoint_part:type_name -> ledgerline.wire.CheckpointPart
-	64,  // 29: ledgerline.wire.Message.range_request:type_name -> ledgerline.wire.RangeRequest
-	65,  // 30: ledgerline.wire.Message.range:type_name -> ledgerline.wire.Range
-	79,  // 31: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
-	80,  // 32: ledgerline.wire.Message.disposal_report:type_name -> ledgerline.wire.DisposalReport
-	66,  // 33: ledgerline.wire.Message.head_request:type_name -> ledgerline.wire.HeadRequest
-	67,  // 34: ledgerline.wire.Message.head:type_name -> ledgerline.wire.Head
-	72,  // 35: ledgerline.wire.Message.ping:type_name -> ledgerline.wire.Ping
-	73,  // 36: ledgerline.wire.Message.echo:type_name -> ledgerline.wire.Echo
-	8,   // 37: ledgerline.wire.Submission.bundles:type_name -> ledgerline.wire.Bundle
-	14,  // 38: ledgerline.wire.Submission.receipt:type_name -> ledgerline.wire.Receipt
-	13,  // 39: ledgerline.wire.Submission.callers:type_name -> ledgerline.wire.Callers
-	11,  // 40: ledgerline.wire.Submission.demand:type_name -> ledgerline.wire.Demand
-	10,  // 41: ledgerline.wire.Submission.unresolved:type_name -> ledgerline.wire.Unresolved
-	15,  // 42: ledgerline.wire.Receipt.omissions:type_name -> ledgerline.wire.Omission
-	0,   // 43: ledgerline.wire.Refusal.reason:type_name -> ledgerline.wire.Refusal.Reason
-	8,   // 44: ledgerline.wire.Round.writes:type_name -> ledgerline.wire.Bundle
-	8,   // 45: ledgerline.wire.Round.reads:type_name -> ledgerline.wire.Bundle
-	23,  // 46: ledgerline.wire.Round.control:type_name -> ledgerline.wire.Control
-	22,  // 47: ledgerline.wire.Round.layout:type_name -> ledgerline.wire.CellLayout
-	90,  // 48: ledgerline.wire.CellLayout.nodes:type_name -> ledgerline.wire.CellLayout.Node
-	28,  // 49: ledgerline.wire.Control.certify:type_name -> ledgerline.wire.Certificate
-	37,  // 50: ledgerline.wire.Control.ejections:type_name -> ledgerline.wire.Ejection
-	30,  // 51: ledgerline.wire.Control.audit:type_name -> ledgerline.wire.Audit
-	26,  // 52: ledgerline.wire.Control.seatings:type_name -> ledgerline.wire.Seating
-	39,  // 53: ledgerline.wire.Control.restorations:type_name -> ledgerline.wire.Restoration
-	25,  // 54: ledgerline.wire.Control.promotions:type_name -> ledgerline.wire.Promotion
-	31,  // 55: ledgerline.wire.Control.tie:type_name -> ledgerline.wire.Tie
-	36,  // 56: ledgerline.wire.Control.orders:type_name -> ledgerline.wire.Order
-	33,  // 57: ledgerline.wire.Control.dissents:type_name -> ledgerline.wire.Dissent
-	24,  // 58: ledgerline.wire.Control.unchecked:type_name -> ledgerline.wire.Unchecked
-	37,  // 59: ledgerline.wire.Control.strikes:type_name -> ledgerline.wire.Ejection
-	32,  // 60: ledgerline.wire.Control.audited:type_name -> ledgerline.wire.Suspect
-	27,  // 61: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
-	30,  // 62: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
-	28,  // 63: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
-	91,  // 64: ledgerline.wire.Tie.claims:type_name -> ledgerline.wire.Tie.Claim
-	92,  // 65: ledgerline.wire.Suspect.covered:type_name -> ledgerline.wire.Suspect.Span
-	93,  // 66: ledgerline.wire.Dissent.checks:type_name -> ledgerline.wire.Dissent.Check
-	6,   // 67: ledgerline.wire.Order.kind:type_name -> ledgerline.wire.Command.Kind
-	2,   // 68: ledgerline.wire.Ejection.reason:type_name -> ledgerline.wire.Ejection.Reason
-	38,  // 69: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
-	32,  // 70: ledgerline.wire.Ejection.witnesses:type_name -> ledgerline.wire.Suspect
-	55,  // 71: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
-	27,  // 72: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
-	44,  // 73: ledgerline.wire.State.directives:type_name -> ledgerline.wire.Directive
-	28,  // 74: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
-	37,  // 75: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
-	45,  // 76: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
-	78,  // 77: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
-	31,  // 78: ledgerline.wire.State.ties:type_name -> ledgerline.wire.Tie
-	32,  // 79: ledgerline.wire.State.suspects:type_name -> ledgerline.wire.Suspect
-	36,  // 80: ledgerline.wire.State.orders:type_name -> ledgerline.wire.Order
-	41,  // 81: ledgerline.wire.State.eras:type_name -> ledgerline.wire.Era
-	33,  // 82: ledgerline.wire.State.dissents:type_name -> ledgerline.wire.Dissent
-	24,  // 83: ledgerline.wire.State.unchecked:type_name -> ledgerline.wire.Unchecked
-	22,  // 84: ledgerline.wire.State.layout:type_name -> ledgerline.wire.CellLayout
-	42,  // 85: ledgerline.wire.KeptState.copy:type_name -> ledgerline.wire.StateCopy
-	50,  // 86: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
-	8,   // 87: ledgerline.wire.Placement.bundle:type_name -> ledgerline.wire.Bundle
-	46,  // 88: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
-	47,  // 89: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
-	16,  // 90: ledgerline.wire.Deliveries.resend:type_name -> ledgerline.wire.Resend
-	48,  // 91: ledgerline.wire.Deliveries.placements:type_name -> ledgerline.wire.Placement
-	51,  // 92: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
-	55,  // 93: ledgerline.wire.Replies.statement:type_name -> ledgerline.wire.Statement
-	51,  // 94: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
-	55,  // 95: ledgerline.wire.Relay.statement:type_name -> ledgerline.wire.Statement
-	55,  // 96: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
-	3,   // 97: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
-	55,  // 98: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
-	55,  // 99: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
-	55,  // 100: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
-	64,  // 101: ledgerline.wire.Complaint.range:type_name -> ledgerline.wire.RangeRequest
-	4,   // 102: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
-	55,  // 103: ledgerline.wire.Status.durability:type_name -> ledgerline.wire.Statement
-	61,  // 104: ledgerline.wire.Status.opening:type_name -> ledgerline.wire.Opening
-	60,  // 105: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
-	35,  // 106: ledgerline.wire.Status.replayed:type_name -> ledgerline.wire.Replayed
-	55,  // 107: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
-	64,  // 108: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
-	55,  // 109: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
-	75,  // 110: ledgerline.wire.ClockProbe.headway:type_name -> ledgerline.wire.Headway
-	74,  // 111: ledgerline.wire.Ping.fitness:type_name -> ledgerline.wire.Fitness
-	75,  // 112: ledgerline.wire.Fitness.headway:type_name -> ledgerline.wire.Headway
-	50,  // 113: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
-	50,  // 114: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
-	78,  // 115: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
-	83,  // 116: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
-	22,  // 117: ledgerline.wire.Processes.offers:type_name -> ledgerline.wire.CellLayout
-	44,  // 118: ledgerline.wire.DisposalReport.directives:type_name -> ledgerline.wire.Directive
-	38,  // 119: ledgerline.wire.DisposalReport.durability_proofs:type_name -> ledgerline.wire.Evidence
-	82,  // 120: ledgerline.wire.DisposalReport.reach:type_name -> ledgerline.wire.Reach
-	22,  // 121: ledgerline.wire.DisposalReport.layout:type_name -> ledgerline.wire.CellLayout
-	81,  // 122: ledgerline.wire.DisposalReport.silences:type_name -> ledgerline.wire.Silence
-	27,  // 123: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
-	85,  // 124: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
-	45,  // 125: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
-	13,  // 126: ledgerline.wire.View.callers:type_name -> ledgerline.wire.Callers
-	12,  // 127: ledgerline.wire.View.budget:type_name -> ledgerline.wire.Budget
-	24,  // 128: ledgerline.wire.View.unchecked:type_name -> ledgerline.wire.Unchecked
-	5,   // 129: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
-	83,  // 130: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
-	59,  // 131: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
-	34,  // 132: ledgerline.wire.Member.replay:type_name -> ledgerline.wire.Replay
-	37,  // 133: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
-	41,  // 134: ledgerline.wire.History.eras:type_name -> ledgerline.wire.Era
-	6,   // 135: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
-	50,  // 136: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
-	1,   // 137: ledgerline.wire.Dissent.Check.outcome:type_name -> ledgerline.wire.Dissent.Check.Outcome
-	138, // [138:138] is the sub-list for method output_type
-	138, // [138:138] is the sub-list for method input_type
-	138, // [138:138] is the sub-list for extension type_name
-	138, // [138:138] is the sub-list for extension extendee
-	0,   // [0:138] is the sub-list for field type_name
+	72,  // 0: ledgerline.wire.Message.clock_probe:type_name -> ledgerline.wire.ClockProbe
+	73,  // 1: ledgerline.wire.Message.reading:type_name -> ledgerline.wire.Reading
+	78,  // 2: ledgerline.wire.Message.inquiry:type_name -> ledgerline.wire.Inquiry
+	79,  // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
+	70,  // 4: ledgerline.wire.Message.lead_check:type_name -> ledgerline.wire.LeadCheck
+	71,  // 5: ledgerline.wire.Message.lead_answer:type_name -> ledgerline.wire.LeadAnswer
+	11,  // 6: ledgerline.wire.Message.submission:type_name -> ledgerline.wire.Submission
+	56,  // 7: ledgerline.wire.Message.dispute:type_name -> ledgerline.wire.Dispute
+	89,  // 8: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
+	86,  // 9: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
+	88,  // 10: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
+	22,  // 11: ledgerline.wire.Message.refusal:type_name -> ledgerline.wire.Refusal
+	55,  // 12: ledgerline.wire.Message.relay:type_name -> ledgerline.wire.Relay
+	90,  // 13: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
+	51,  // 14: ledgerline.wire.Message.deliveries:type_name -> ledgerline.wire.Deliveries
+	31,  // 15: ledgerline.wire.Message.certificates:type_name -> ledgerline.wire.Certificates
+	44,  // 16: ledgerline.wire.Message.state_copy:type_name -> ledgerline.wire.StateCopy
+	20,  // 17: ledgerline.wire.Message.spared:type_name -> ledgerline.wire.Spared
+	21,  // 18: ledgerline.wire.Message.confirmation:type_name -> ledgerline.wire.Confirmation
+	61,  // 19: ledgerline.wire.Message.status:type_name -> ledgerline.wire.Status
+	58,  // 20: ledgerline.wire.Message.vote:type_name -> ledgerline.wire.Vote
+	57,  // 21: ledgerline.wire.Message.statement:type_name -> ledgerline.wire.Statement
+	59,  // 22: ledgerline.wire.Message.reports:type_name -> ledgerline.wire.Reports
+	60,  // 23: ledgerline.wire.Message.complaint:type_name -> ledgerline.wire.Complaint
+	54,  // 24: ledgerline.wire.Message.replies:type_name -> ledgerline.wire.Replies
+	19,  // 25: ledgerline.wire.Message.notice:type_name -> ledgerline.wire.Notice
+	19,  // 26: ledgerline.wire.Message.recalls:type_name -> ledgerline.wire.Notice
+	64,  // 27: ledgerline.wire.Message.checkpoint_request:type_name -> ledgerline.wire.CheckpointRequest
+	65,  // 28: ledgerline.wire.Message.checkpoint_part:type_name -> ledgerline.wire.CheckpointPart
+	66,  // 29: ledgerline.wire.Message.range_request:type_name -> ledgerline.wire.RangeRequest
+	67,  // 30: ledgerline.wire.Message.range:type_name -> ledgerline.wire.Range
+	81,  // 31: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
+	82,  // 32: ledgerline.wire.Message.disposal_report:type_name -> ledgerline.wire.DisposalReport
+	68,  // 33: ledgerline.wire.Message.head_request:type_name -> ledgerline.wire.HeadRequest
+	69,  // 34: ledgerline.wire.Message.head:type_name -> ledgerline.wire.Head
+	74,  // 35: ledgerline.wire.Message.ping:type_name -> ledgerline.wire.Ping
+	75,  // 36: ledgerline.wire.Message.echo:type_name -> ledgerline.wire.Echo
+	80,  // 37: ledgerline.wire.Founding.founders:type_name -> ledgerline.wire.Membership
+	10,  // 38: ledgerline.wire.Submission.bundles:type_name -> ledgerline.wire.Bundle
+	16,  // 39: ledgerline.wire.Submission.receipt:type_name -> ledgerline.wire.Receipt
+	15,  // 40: ledgerline.wire.Submission.callers:type_name -> ledgerline.wire.Callers
+	13,  // 41: ledgerline.wire.Submission.demand:type_name -> ledgerline.wire.Demand
+	12,  // 42: ledgerline.wire.Submission.unresolved:type_name -> ledgerline.wire.Unresolved
+	17,  // 43: ledgerline.wire.Receipt.omissions:type_name -> ledgerline.wire.Omission
+	0,   // 44: ledgerline.wire.Refusal.reason:type_name -> ledgerline.wire.Refusal.Reason
+	10,  // 45: ledgerline.wire.Round.writes:type_name -> ledgerline.wire.Bundle
+	10,  // 46: ledgerline.wire.Round.reads:type_name -> ledgerline.wire.Bundle
+	25,  // 47: ledgerline.wire.Round.control:type_name -> ledgerline.wire.Control
+	24,  // 48: ledgerline.wire.Round.layout:type_name -> ledgerline.wire.CellLayout
+	92,  // 49: ledgerline.wire.CellLayout.nodes:type_name -> ledgerline.wire.CellLayout.Node
+	30,  // 50: ledgerline.wire.Control.certify:type_name -> ledgerline.wire.Certificate
+	39,  // 51: ledgerline.wire.Control.ejections:type_name -> ledgerline.wire.Ejection
+	32,  // 52: ledgerline.wire.Control.audit:type_name -> ledgerline.wire.Audit
+	28,  // 53: ledgerline.wire.Control.seatings:type_name -> ledgerline.wire.Seating
+	41,  // 54: ledgerline.wire.Control.restorations:type_name -> ledgerline.wire.Restoration
+	27,  // 55: ledgerline.wire.Control.promotions:type_name -> ledgerline.wire.Promotion
+	33,  // 56: ledgerline.wire.Control.tie:type_name -> ledgerline.wire.Tie
+	38,  // 57: ledgerline.wire.Control.orders:type_name -> ledgerline.wire.Order
+	35,  // 58: ledgerline.wire.Control.dissents:type_name -> ledgerline.wire.Dissent
+	26,  // 59: ledgerline.wire.Control.unchecked:type_name -> ledgerline.wire.Unchecked
+	39,  // 60: ledgerline.wire.Control.strikes:type_name -> ledgerline.wire.Ejection
+	34,  // 61: ledgerline.wire.Control.audited:type_name -> ledgerline.wire.Suspect
+	29,  // 62: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
+	32,  // 63: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
+	30,  // 64: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
+	93,  // 65: ledgerline.wire.Tie.claims:type_name -> ledgerline.wire.Tie.Claim
+	94,  // 66: ledgerline.wire.Suspect.covered:type_name -> ledgerline.wire.Suspect.Span
+	95,  // 67: ledgerline.wire.Dissent.checks:type_name -> ledgerline.wire.Dissent.Check
+	6,   // 68: ledgerline.wire.Order.kind:type_name -> ledgerline.wire.Command.Kind
+	2,   // 69: ledgerline.wire.Ejection.reason:type_name -> ledgerline.wire.Ejection.Reason
+	40,  // 70: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
+	34,  // 71: ledgerline.wire.Ejection.witnesses:type_name -> ledgerline.wire.Suspect
+	57,  // 72: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
+	29,  // 73: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
+	46,  // 74: ledgerline.wire.State.directives:type_name -> ledgerline.wire.Directive
+	30,  // 75: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
+	39,  // 76: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
+	47,  // 77: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
+	80,  // 78: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
+	33,  // 79: ledgerline.wire.State.ties:type_name -> ledgerline.wire.Tie
+	34,  // 80: ledgerline.wire.State.suspects:type_name -> ledgerline.wire.Suspect
+	38,  // 81: ledgerline.wire.State.orders:type_name -> ledgerline.wire.Order
+	43,  // 82: ledgerline.wire.State.eras:type_name -> ledgerline.wire.Era
+	35,  // 83: ledgerline.wire.State.dissents:type_name -> ledgerline.wire.Dissent
+	26,  // 84: ledgerline.wire.State.unchecked:type_name -> ledgerline.wire.Unchecked
+	24,  // 85: ledgerline.wire.State.layout:type_name -> ledgerline.wire.CellLayout
+	44,  // 86: ledgerline.wire.KeptState.copy:type_name -> ledgerline.wire.StateCopy
+	52,  // 87: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
+	10,  // 88: ledgerline.wire.Placement.bundle:type_name -> ledgerline.wire.Bundle
+	48,  // 89: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
+	49,  // 90: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
+	18,  // 91: ledgerline.wire.Deliveries.resend:type_name -> ledgerline.wire.Resend
+	50,  // 92: ledgerline.wire.Deliveries.placements:type_name -> ledgerline.wire.Placement
+	53,  // 93: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
+	57,  // 94: ledgerline.wire.Replies.statement:type_name -> ledgerline.wire.Statement
+	53,  // 95: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
+	57,  // 96: ledgerline.wire.Relay.statement:type_name -> ledgerline.wire.Statement
+	57,  // 97: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
+	3,   // 98: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
+	57,  // 99: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
+	57,  // 100: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
+	57,  // 101: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
+	66,  // 102: ledgerline.wire.Complaint.range:type_name -> ledgerline.wire.RangeRequest
+	4,   // 103: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
+	57,  // 104: ledgerline.wire.Status.durability:type_name -> ledgerline.wire.Statement
+	63,  // 105: ledgerline.wire.Status.opening:type_name -> ledgerline.wire.Opening
+	62,  // 106: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
+	37,  // 107: ledgerline.wire.Status.replayed:type_name -> ledgerline.wire.Replayed
+	57,  // 108: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
+	66,  // 109: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
+	57,  // 110: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
+	77,  // 111: ledgerline.wire.ClockProbe.headway:type_name -> ledgerline.wire.Headway
+	76,  // 112: ledgerline.wire.Ping.fitness:type_name -> ledgerline.wire.Fitness
+	77,  // 113: ledgerline.wire.Fitness.headway:type_name -> ledgerline.wire.Headway
+	52,  // 114: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
+	52,  // 115: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
+	80,  // 116: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
+	9,   // 117: ledgerline.wire.Standing.founding:type_name -> ledgerline.wire.Founding
+	85,  // 118: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
+	24,  // 119: ledgerline.wire.Processes.offers:type_name -> ledgerline.wire.CellLayout
+	46,  // 120: ledgerline.wire.DisposalReport.directives:type_name -> ledgerline.wire.Directive
+	40,  // 121: ledgerline.wire.DisposalReport.durability_proofs:type_name -> ledgerline.wire.Evidence
+	84,  // 122: ledgerline.wire.DisposalReport.reach:type_name -> ledgerline.wire.Reach
+	24,  // 123: ledgerline.wire.DisposalReport.layout:type_name -> ledgerline.wire.CellLayout
+	83,  // 124: ledgerline.wire.DisposalReport.silences:type_name -> ledgerline.wire.Silence
+	8,   // 125: ledgerline.wire.DisposalReport.life:type_name -> ledgerline.wire.Life
+	29,  // 126: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
+	87,  // 127: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
+	47,  // 128: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
+	15,  // 129: ledgerline.wire.View.callers:type_name -> ledgerline.wire.Callers
+	14,  // 130: ledgerline.wire.View.budget:type_name -> ledgerline.wire.Budget
+	26,  // 131: ledgerline.wire.View.unchecked:type_name -> ledgerline.wire.Unchecked
+	5,   // 132: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
+	85,  // 133: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
+	61,  // 134: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
+	36,  // 135: ledgerline.wire.Member.replay:type_name -> ledgerline.wire.Replay
+	39,  // 136: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
+	43,  // 137: ledgerline.wire.History.eras:type_name -> ledgerline.wire.Era
+	6,   // 138: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
+	52,  // 139: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
+	1,   // 140: ledgerline.wire.Dissent.Check.outcome:type_name -> ledgerline.wire.Dissent.Check.Outcome
+	141, // [141:141] is the sub-list for method output_type
+	141, // [141:141] is the sub-list for method input_type
+	141, // [141:141] is the sub-list for extension type_name
+	141, // [141:141] is the sub-list for extension extendee
+	0,   // [0:141] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_wire_wire_proto_init() }
@@ -10081,17 +10253,17 @@ func file_internal_core_wire_wire_proto_init() {
 		(*Message_Ping)(nil),
 		(*Message_Echo)(nil),
 	}
-	file_internal_core_wire_wire_proto_msgTypes[16].OneofWrappers = []any{}
-	file_internal_core_wire_wire_proto_msgTypes[30].OneofWrappers = []any{}
-	file_internal_core_wire_wire_proto_msgTypes[76].OneofWrappers = []any{}
+	file_internal_core_wire_wire_proto_msgTypes[18].OneofWrappers = []any{}
+	file_internal_core_wire_wire_proto_msgTypes[32].OneofWrappers = []any{}
 	file_internal_core_wire_wire_proto_msgTypes[78].OneofWrappers = []any{}
+	file_internal_core_wire_wire_proto_msgTypes[80].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_wire_wire_proto_rawDesc), len(file_internal_core_wire_wire_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   87,
+			NumMessages:   89,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

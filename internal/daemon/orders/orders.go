@@ -84,6 +84,7 @@ func (o *Orders) Obey(ctx context.Context, w *warden.Warden, programs warden.Pro
 	remote := newServer(w, o)
 	if o.Layout.FirstPort != 0 {
 		go remote.run(ctx, announcer.Warnings)
+		go remote.askMissing(ctx)
 	}
 	go o.Watch(ctx, w, func(next *Orders, err error) {
 		if err != nil {

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/pki"
@@ -57,12 +58,13 @@ type server struct {
 	// orders are the last that the warden was given.
 	orders atomic.Pointer[Orders]
 	// folder is held while a call reads or writes the machine's folder.
-	folder             sync.Mutex
-	friends, strangers *rate.Limiter
+	folder                      sync.Mutex
+	friends, wardens, strangers *rate.Limiter
 }
 
 func newServer(w *warden.Warden, o *Orders) *server {
 	s := &server{warden: w, friends: rate.NewLimiter(handshakesPerSecond, handshakesPerSecond), strangers: rate.NewLimiter(1, 1)}
+	s.wardens = rate.NewLimiter(handshakesPerSecond, handshakesPerSecond)
 	s.orders.Store(o)
 	return s
 }
@@ -116,16 +118,25 @@ func (s *server) serve(conn net.Conn) {
 	_ = conn.SetDeadline(time.Now().Add(callTime)) // the read meets the same error
 	var request Request
 	err := json.NewDecoder(secure).Decode(&request)
-	if err == nil {
-		_ = json.NewEncoder(secure).Encode(s.answer(&request)) // the caller asks again
+	if err != nil {
+		return
 	}
+	answer := s.tellOfLives()
+	caller, _ := pki.NodeOf(secure.ConnectionState().PeerCertificates[0]) // the handshake has checked it
+	if caller.Kind == DeployerKind {
+		answer = s.answer(&request)
+	}
+	_ = json.NewEncoder(secure).Encode(answer) // the caller asks again
 }
 
 func (s *server) configFor(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	o := s.orders.Load()
 	ration := s.strangers
-	if hello.ServerName == o.Deputy.Trust().Pass() {
+	switch hello.ServerName {
+	case o.Deputy.Trust().Pass():
 		ration = s.friends
+	case wardensPass(o):
+		ration = s.wardens
 	}
 	if !ration.Allow() {
 		return nil, errors.New("too many handshakes")
@@ -136,7 +147,8 @@ func (s *server) configFor(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		return nil, err
 	}
 	return credentials.NodeConfig(cell, func(peer pki.Node) error {
-		if peer.Kind != DeployerKind {
+		asksOfLives := peer.Kind == string(node.Warden) && ration == s.wardens
+		if peer.Kind != DeployerKind && !asksOfLives {
 			return errors.New("only `deploy` may call a warden")
 		}
 		return nil

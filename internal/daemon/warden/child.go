@@ -54,6 +54,7 @@ func (sv *supervisor) spawn(ctx context.Context, cfg *config, p program, previou
 			return nil, err
 		}
 		first.Cell.RecoveredAt = recoveredAt
+		sv.group.describeLife(&first.Cell)
 	case node.Executor:
 		first.MemoryBytes = cfg.executorMemory(machineBytes())
 	case node.Gateway:

@@ -80,6 +80,7 @@ type cellGroup struct {
 	reports  atomic.Pointer[disposal.Reports]
 	began    time.Time
 	founding founding
+	lives    lives
 	// shownView is for `deploy`, and proposed is from it.
 	shownView atomic.Pointer[dated[wire.View]]
 	proposed  atomic.Pointer[dated[wire.CellLayout]]
@@ -107,6 +108,8 @@ func (w *Warden) newCellGroup(o orders, cell string, programs Programs, observe 
 	}
 	g.founding.dir, g.founding.cell = w.ordersDir, g.name
 	g.reports.Store(new(disposal.Reports))
+	g.lives.latest.Store(NotedLife(cell, w.dir, w.ordersDir))
+	g.lives.news = make(chan CellState, 1)
 	g.sinceLink = map[string]*wire.DisposalReport{}
 	g.choice.Committed = w.notedLayout(cell)
 	g.choice.RecoveredAt, _ = LastRecovery(w.path(layoutsDir), cell) // without it, the monitors tell of the layout again
@@ -155,6 +158,7 @@ func (g *cellGroup) attend(ctx context.Context) error {
 		select {
 		case <-mesh.Ready():
 			mesh.Deliver(g)
+			g.followLife(ctx)
 			if g.choice.Committed != g.config.Load().committed {
 				g.follow(ctx, mesh, g.configInForce())
 			}
@@ -167,11 +171,19 @@ func (g *cellGroup) attend(ctx context.Context) error {
 				return err
 			}
 			g.review()
+			g.renoteLife()
 			if g.unreported++; g.unreported >= restTicks || !g.rests() {
 				g.report(mesh)
 			}
 		case <-g.changed:
 			g.report(mesh)
+		case told := <-g.lives.news:
+			g.hearPeer(told)
+			g.report(mesh)
+			if g.choice.Committed != g.config.Load().committed {
+				g.follow(ctx, mesh, g.configInForce())
+			}
+			g.followLife(ctx)
 		case o := <-g.newOrders:
 			g.follow(ctx, mesh, g.takeOrders(o))
 			if o.authority.Trust().Series != credentials.Trust.Series || o.machine.Warden != first.machine.Warden {
@@ -261,7 +273,7 @@ func (g *cellGroup) report(mesh *link.Mesh) {
 	for _, monitor := range g.config.Load().described.Monitors {
 		processes := &wire.Processes{AskedAt: int64(g.now()), Processes: described}
 		g.choice.Tell(processes, g.sinceLink[monitor], g.proposed.Load().within(proposalLasts))
-		mesh.Send(monitor, &wire.Message{Body: &wire.Message_Processes{Processes: processes}})
+		mesh.Send(monitor, &wire.Message{Body: &wire.Message_Processes{Processes: processes}, Life: g.lives.latest.Load().At})
 	}
 }
 
@@ -278,6 +290,10 @@ func (g *cellGroup) Receive(from *node.Peer, m *wire.Message) {
 	if report := m.GetDisposalReport(); report != nil {
 		if report.BroughtForward {
 			g.broughtForward.Store(true)
+		}
+		heeds := g.hearLife(report)
+		if !heeds {
+			return
 		}
 		g.hear(from.ID, report)
 		g.hearLayout(from.ID, report)

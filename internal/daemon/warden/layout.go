@@ -119,9 +119,12 @@ func (g *cellGroup) hearLayout(monitor string, report *wire.DisposalReport) {
 		return
 	}
 	changed := g.choice.Hear(*g.reports.Load(), monitor, len(g.config.Load().described.Monitors))
-	if !changed {
-		return
+	if changed {
+		g.noteLayout()
 	}
+}
+
+func (g *cellGroup) noteLayout() {
 	g.log.Info("the cell has committed a layout", "serial", g.choice.Committed.Serial, "in_the_folder", g.choice.Folder.Serial)
 	err := NoteLayout(g.warden.dir, g.choice.Committed, g.choice.RecoveredAt)
 	if err != nil {
@@ -133,7 +136,7 @@ func (g *cellGroup) hearLayout(monitor string, report *wire.DisposalReport) {
 func (g *cellGroup) mayStart(cfg *config, n cluster.Node) bool {
 	identity := n.Identity(g.name)
 	key, err := pki.ReadCredentials(g.warden.keyPath(identity))
-	return err == nil && !predates(key, identity) || g.choice.MayBegin(n.ID) && cfg.authority.Covers(identity)
+	return err == nil && !predates(key, identity) || (g.choice.MayBegin(n.ID) || g.beginsAgain()) && cfg.authority.Covers(identity)
 }
 
 // seeksByFolder has a warden that hears no leader look, half of the time, where its folder says
@@ -161,6 +164,8 @@ type CellState struct {
 	// RecoveredAt is as in layout.Choice. A warden of 0.5.0 does not say.
 	RecoveredAt *uint64
 	View        *wire.View
+	// Life is the latest that is known to have committed. A warden of 0.7.0 does not say.
+	Life *wire.Life
 	// Silences has an entry for each monitor that answers.
 	Silences map[string][]*wire.Silence
 }
@@ -176,6 +181,7 @@ func (w *Warden) States() map[string]CellState {
 			viewLasts += restTicks * reportEvery
 		}
 		state := CellState{Committed: cfg.committed, RecoveredAt: &cfg.recoveredAt, View: g.shownView.Load().within(viewLasts), Silences: map[string][]*wire.Silence{}}
+		state.Life = g.lives.latest.Load()
 		for monitor, report := range *g.reports.Load() {
 			if g.now()-time.Duration(report.AskedAt) < newsLasts {
 				state.Silences[monitor] = report.Silences

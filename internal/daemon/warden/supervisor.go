@@ -152,7 +152,7 @@ func (sv *supervisor) describe() *wire.Process {
 		KeepBytes: cmp.Or(s.keepBytes, new(uint64(maxKeepBytes))),
 		KeySeries: series.Newest, OldestSeries: series.Oldest, FoundingUnnoted: sv.group.founding.unnoted(),
 		Release: s.build.program.stamp.Name, NewestRules: uint32(s.attestedRules()), Unfit: s.versions.unfit(),
-		LogFormat: wal.Format,
+		LogFormat: wal.Format, FormerStore: sv.formerStore(),
 	}
 }
 
@@ -208,6 +208,9 @@ func (sv *supervisor) run(ctx context.Context) {
 
 // live sees the node through one instance. An error means that the instance did not begin.
 func (sv *supervisor) live(ctx context.Context, output io.Writer) error {
+	if err := sv.leaveFormerLife(ctx); err != nil {
+		return err
+	}
 	if s := sv.read(); s.decommissioned >= s.incarnation {
 		if err := sv.rebuild(ctx, s.incarnation); err != nil {
 			return err

@@ -9,9 +9,11 @@
 //	keys/CELL/NODE.pem   a node's key and certificate
 //	import               the import that has left the executors' seeds, if any
 //	layouts/CELL         the last layout that the cell is known to have committed
+//	latest-life/CELL     the latest life of the cell that is known to have committed
 //	lives/CELL/NODE      an executor's latest instance and process
 //	data/CELL/NODE/      a node's data, which may be lost or rolled back
 //	data/CELL/NODE.aside-N/  that of its decommissioned incarnation N, until it may be deleted
+//	data/CELL/NODE.former-life-N/  a store of another life of the cell, which only an operator deletes
 //	logs/CELL/NODE.log   what a node wrote to standard error
 //	logs/warden.log
 package warden

@@ -34,6 +34,8 @@ type Gathered struct {
 	Confirmed map[string]voter.Confirmed
 	// Moves says how often each of those had moved when it wrote its mark.
 	Moves map[string]uint64
+	// Life is the latest that its warden knows to have committed, as wire.Life.At.
+	Life uint64
 }
 
 // Folder is what was read in one folder of a monitor or an executor. Its
@@ -91,7 +93,7 @@ func folderName(m Machine, n cluster.Node) string {
 // Gather reads the folders that a machine has of a cell's monitors and executors,
 // and those that were set aside or left by a node that moved. It changes nothing.
 func Gather(m Machine) *Gathered {
-	g := &Gathered{Origin: m.origin(), Machine: m.Name}
+	g := &Gathered{Origin: m.origin(), Machine: m.Name, Life: m.latestLife()}
 	g.Confirmed, g.Moves = gatherConfirmed(m)
 	for _, n := range m.Cell.Nodes {
 		if n.Kind == node.Gateway {

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -32,6 +33,8 @@ type Log struct {
 	LeftOut []string
 	// Restored names the folders that were decommissioned, and that it needs their executors to run on.
 	Restored []string
+	// Layout is the encoded wire.CellLayout that it was made for. There is none under `up`, or from release 0.7.0.
+	Layout []byte
 }
 
 // RecoveredAt returns the time of the recovery, which is the least term of the new log.
@@ -59,6 +62,10 @@ func Install(m Machine, log *Log) (steps []string, err error) {
 	}
 	first := new(wire.State)
 	err = proto.Unmarshal(log.State, first)
+	if err != nil {
+		return steps, err
+	}
+	err = cmp.Or(checkLayout(m, log), checkFollows(m, first))
 	if err != nil {
 		return steps, err
 	}

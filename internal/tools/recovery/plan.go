@@ -42,6 +42,10 @@ type Plan struct {
 	// confirmed is as in Gathered, by machine.
 	confirmed map[string]map[string]voter.Confirmed
 
+	// latestLife is the highest that any machine or folder knows of, and lives has that of each folder which shows one.
+	latestLife uint64
+	lives      map[*Folder]*wire.Life
+
 	prover  *prover
 	history *history
 	// hasBegun says that some folder proves a checkpoint, or is left out with one.
@@ -59,7 +63,7 @@ type Plan struct {
 
 // Decide works out a cell's new log from what was gathered on its machines.
 func Decide(cell *cluster.Cell, trust pki.Trust, gathered []*Gathered, choices Choices) (*Plan, error) {
-	p := &Plan{cell: cell, origin: Origin{Cluster: trust.Fingerprint(), Cell: cell.Name}, choices: choices}
+	p := &Plan{cell: cell, origin: Origin{Cluster: trust.Fingerprint(), Cell: cell.Name}, choices: choices, lives: map[*Folder]*wire.Life{}}
 	err := p.takeFolders(gathered)
 	if err != nil {
 		return nil, err
@@ -151,6 +155,7 @@ func (p *Plan) takeFolders(gathered []*Gathered) error {
 			return fmt.Errorf("two of the files were gathered on %s: give the later one", g.Machine)
 		}
 		heard[g.Machine] = true
+		p.latestLife = max(p.latestLife, g.Life)
 		p.folders = append(p.folders, g.Folders...)
 		p.confirmed[g.Machine] = p.marksIn(g)
 	}
@@ -222,6 +227,7 @@ func (p *Plan) takeCopies() {
 			continue
 		}
 		p.revoked = append(p.revoked, s.Revoked...)
+		p.noteLife(f, s)
 		if !p.leavesOut(f) && (p.kept == nil || p.kept.Before(s)) {
 			p.kept = s
 		}
@@ -421,7 +427,10 @@ func (p *Plan) Log(now time.Time) (*Log, error) {
 		kept = p.firstState().State
 	}
 	// This is the new log's term, which must be above every old log's although this clock may be slow.
-	recoveredAt := max(uint64(max(now.UnixMilli(), time.Unix(0, p.history.lastWallTime()).UnixMilli(), 0)), kept.RecoveredAt+1)
+	if last := time.Unix(0, p.history.lastWallTime()); last.After(now) {
+		now = last
+	}
+	recoveredAt := wire.LifeAfter(p.latestLife, now)
 	for _, f := range p.monitors {
 		recoveredAt = max(recoveredAt, f.Term+1)
 	}

@@ -43,6 +43,7 @@ type FolderReport struct {
 // Report says what is in each folder, what the new log would be, what may be lost, and what stands in the way.
 func (p *Plan) Report() *Report {
 	r := &Report{Cell: p.cell.Name, Unread: p.unread(), Obstacles: p.obstacles()}
+	r.Unread = append(r.Unread, p.absentMajority()...)
 	for _, f := range p.folders {
 		r.Folders = append(r.Folders, p.describe(f))
 	}
@@ -169,7 +170,14 @@ func (s surplus) String() string {
 }
 
 // obstacles are the questions that only the operator can answer.
-func (p *Plan) obstacles() (lines []string) {
+func (p *Plan) obstacles() []string {
+	if mixed := p.mixedLives(); mixed != nil {
+		return mixed
+	}
+	return p.obstaclesInOneLife()
+}
+
+func (p *Plan) obstaclesInOneLife() (lines []string) {
 	if p.fork != nil {
 		return []string{fmt.Sprintf("%s and %s hold different histories, and both are real: the cell began anew, or was recovered, without one of them. "+
 			"Choose by the checkpoints and times above, and name each folder of the other history with --without.", p.fork.one.Name, p.fork.other.Name)}
