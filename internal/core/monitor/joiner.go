@@ -79,6 +79,8 @@ type inquirer struct {
 	heardAt node.Ticks
 	// standing is that answer, or nil.
 	standing *wire.Standing
+	// isFormer says that its last inquiry or answer showed the log of a former life that has no number.
+	isFormer bool
 }
 
 func newJoiner(m *Monitor, note Note) *joiner {
@@ -225,7 +227,7 @@ func (j *joiner) inquireOf(peer string) {
 	inquiry := &wire.Inquiry{Instance: uint64(j.instance), Last: encodePosition(j.m.replica.folder.Last)}
 	inquiry.Revocations = revocation.Edition(j.peers[j.m.idOf(peer)].revoked)
 	inquiry.Repeated = j.gate.Repeats(j.m.replica.standing())
-	j.m.env.Send(peer, &wire.Message{Body: &wire.Message_Inquiry{Inquiry: inquiry}, Stints: j.stints.encoded, Life: j.m.latestLife()})
+	j.m.env.Send(peer, j.m.withLife(&wire.Message{Body: &wire.Message_Inquiry{Inquiry: inquiry}, Stints: j.stints.encoded}))
 }
 
 // relinked tells a peer where this log ends before anything else. A machine that is put back with
@@ -298,7 +300,7 @@ func (j *joiner) answer() {
 		peer.answering = true
 		j.m.replica.afterSave(func() {
 			peer.answering = false
-			j.m.env.Send(j.m.nameOf(rejoin.ID(id)), &wire.Message{Body: &wire.Message_Standing{Standing: standing}, Stints: j.stints.encoded, Life: j.m.latestLife()})
+			j.m.env.Send(j.m.nameOf(rejoin.ID(id)), j.m.withLife(&wire.Message{Body: &wire.Message_Standing{Standing: standing}, Stints: j.stints.encoded}))
 		})
 	}
 }

@@ -16,11 +16,11 @@ import (
 // ErrOutlived ends a monitor whose log is of a former life, once a peer could refill it. Its warden then sets that log aside.
 var ErrOutlived = fmt.Errorf("%w: the log is of a former life of the cell", node.ErrDamaged)
 
-func (m *Monitor) latestLife() uint64 {
-	if m.state.Round <= m.state.RecoveredThrough {
-		return m.life
-	}
-	return max(m.life, m.state.BeganAt, m.state.RecoveredAt)
+// withLife adds what must go with each inquiry and each answer.
+func (m *Monitor) withLife(message *wire.Message) *wire.Message {
+	message.Life = max(m.life, m.state.CommittedLife().GetAt())
+	message.LastEra = m.state.Era()
+	return message
 }
 
 // isOutlived reports whether a later life than this log's has committed. A log without rounds may yet become any life's.
@@ -42,7 +42,7 @@ func (m *Monitor) hearLife(from *node.Peer, message *wire.Message) (heeds bool) 
 		m.joiner.forgetFormerLives()
 	}
 	if !m.isOutlived() {
-		return true
+		return from.Kind != node.Monitor || m.joiner.hearEra(m.idOf(from.ID), message)
 	}
 	if max(message.GetInquiry().GetLast().GetTerm(), message.GetStanding().GetLast().GetTerm()) >= m.life && message.Life >= m.life {
 		m.env.Fail(ErrOutlived)
@@ -58,6 +58,18 @@ func (m *Monitor) leaveIfOutlived() {
 	m.env.Log().Error("this log is of a former life of the cell, and takes no part", "latest_life", m.life)
 	m.replica.raft = nil
 	m.stepDown()
+}
+
+// hearEra shuts out a peer whose log is of a former life that has no number. Only clocks order those, so neither side gives its log up.
+func (j *joiner) hearEra(id rejoin.ID, message *wire.Message) (heeds bool) {
+	peer := &j.peers[id]
+	if message.GetInquiry() != nil || message.GetStanding() != nil {
+		peer.isFormer = j.m.state.Postdates(message.LastEra)
+	}
+	if peer.isFormer {
+		j.gate.Forget(id)
+	}
+	return !peer.isFormer
 }
 
 // forgetFormerLives has a monitor that waits for its admission ask again those peers that may have answered for a former life.
@@ -136,8 +148,14 @@ func (j *joiner) otherLife() string {
 	return ""
 }
 
-// formerStoreAlarms names the stores of other lives that wardens keep.
-func (l *leader) formerStoreAlarms() (alarms []string) {
+// formerLifeAlarms names the logs and the stores of other lives that have come back.
+func (l *leader) formerLifeAlarms() (alarms []string) {
+	for id, peer := range l.joiner.peers {
+		if peer.isFormer {
+			alarms = append(alarms, l.describe(rejoin.ID(id))+" has a log from before the cell began again, and takes no part: "+
+				"stop its warden, move the cell's data away from that machine, and start the warden again")
+		}
+	}
 	for _, executor := range l.cell.Executors {
 		if process := l.census.Of(executor.ID).Process; process.GetFormerStore() != "" {
 			alarms = append(alarms, fmt.Sprintf("%s came back with a store of a former life of the cell, which is kept as %s on machine %s: move or delete it",

@@ -24,7 +24,6 @@ func (l *leader) announce(withHistory bool) {
 	view.Members = append(l.monitors(), view.Members...)
 	view.Alarms = append(view.Alarms, l.absenceAlarms()...)
 	view.Alarms = append(view.Alarms, l.layoutAlarms()...)
-	view.Alarms = append(view.Alarms, l.formerStoreAlarms()...)
 	if l.logIsFull() {
 		view.Alarms = append(view.Alarms, "too few executors hold a checkpoint for the log to be trimmed: requests are refused")
 	}
@@ -36,6 +35,7 @@ func (l *leader) announce(withHistory bool) {
 		view.Voting = 0
 		view.Alarms = append([]string{l.whyRefusing()}, l.keptStores()...)
 	}
+	view.Alarms = append(view.Alarms, l.formerLifeAlarms()...)
 	l.describeCells(view)
 	l.describeRules(view)
 	l.describePace(view)

@@ -21,10 +21,16 @@ func LifeAfter(latest uint64, now time.Time) uint64 {
 
 // Life returns that of the log which the state is from.
 func (s *State) Life() *Life {
-	return &Life{At: max(s.GetBeganAt(), s.GetRecoveredAt()), BeganAt: s.GetBeganAt()}
+	return &Life{At: max(s.GetBeganAt(), s.GetRecoveredAt()), BeganAt: s.GetBeganAt(), RecoveredThrough: s.GetRecoveredThrough()}
 }
 
 // Disowns reports whether a store of another life is no ancestor of this one's, since the cell has begun empty between them.
 func (l *Life) Disowns(store *Life) bool {
 	return store != nil && store.At < l.GetAt() && store.BeganAt != l.GetBeganAt()
+}
+
+// GaveUp reports whether a checkpoint is from before the recovery that started this life, and beyond what that took over.
+func (l *Life) GaveUp(c *Certificate) bool {
+	isRecovered := l.GetAt() > l.GetBeganAt()
+	return isRecovered && c.GetRound() > l.RecoveredThrough && time.Unix(0, c.WallTime).Before(time.UnixMilli(int64(l.At)))
 }

@@ -511,7 +511,9 @@ type Message struct {
 	// With raft and reading: the revocations that came with an admission, and that the sender's log still lacks.
 	OwedRevocations []string `protobuf:"bytes,1520,rep,name=owed_revocations,json=owedRevocations,proto3" json:"owed_revocations,omitempty"`
 	// With inquiry, standing and processes: the latest Life.at that the sender knows to have committed. Earlier releases send none.
-	Life          uint64 `protobuf:"varint,1701,opt,name=life,proto3" json:"life,omitempty"`
+	Life uint64 `protobuf:"varint,1701,opt,name=life,proto3" json:"life,omitempty"`
+	// With inquiry and standing: the last era of the sender's log.
+	LastEra       *Era `protobuf:"bytes,1702,opt,name=last_era,json=lastEra,proto3" json:"last_era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -939,6 +941,13 @@ func (x *Message) GetLife() uint64 {
 	return 0
 }
 
+func (x *Message) GetLastEra() *Era {
+	if x != nil {
+		return x.LastEra
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -1196,9 +1205,11 @@ type Life struct {
 	// A cell that neither command has touched has 0.
 	At uint64 `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
 	// That of the life which began empty, and from which this one's stores descend.
-	BeganAt       uint64 `protobuf:"varint,2,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BeganAt uint64 `protobuf:"varint,2,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
+	// As in State.
+	RecoveredThrough uint64 `protobuf:"varint,3,opt,name=recovered_through,json=recoveredThrough,proto3" json:"recovered_through,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Life) Reset() {
@@ -1241,6 +1252,13 @@ func (x *Life) GetAt() uint64 {
 func (x *Life) GetBeganAt() uint64 {
 	if x != nil {
 		return x.BeganAt
+	}
+	return 0
+}
+
+func (x *Life) GetRecoveredThrough() uint64 {
+	if x != nil {
+		return x.RecoveredThrough
 	}
 	return 0
 }
@@ -9086,7 +9104,7 @@ var File_internal_core_wire_wire_proto protoreflect.FileDescriptor
 
 const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/core/wire/wire.proto\x12\x0fledgerline.wire\"\xc1\x12\n" +
+	"\x1dinternal/core/wire/wire.proto\x12\x0fledgerline.wire\"\xf3\x12\n" +
 	"\aMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x12>\n" +
 	"\vclock_probe\x18\x02 \x01(\v2\x1b.ledgerline.wire.ClockProbeH\x00R\n" +
@@ -9140,11 +9158,13 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x06stints\x18\xdc\v \x03(\x06R\x06stints\x12\x1b\n" +
 	"\ton_a_word\x18\xe6\v \x01(\bR\aonAWord\x12*\n" +
 	"\x10owed_revocations\x18\xf0\v \x03(\tR\x0fowedRevocations\x12\x13\n" +
-	"\x04life\x18\xa5\r \x01(\x04R\x04lifeB\x06\n" +
-	"\x04bodyJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"1\n" +
+	"\x04life\x18\xa5\r \x01(\x04R\x04life\x120\n" +
+	"\blast_era\x18\xa6\r \x01(\v2\x14.ledgerline.wire.EraR\alastEraB\x06\n" +
+	"\x04bodyJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"^\n" +
 	"\x04Life\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x04R\x02at\x12\x19\n" +
-	"\bbegan_at\x18\x02 \x01(\x04R\abeganAt\"`\n" +
+	"\bbegan_at\x18\x02 \x01(\x04R\abeganAt\x12+\n" +
+	"\x11recovered_through\x18\x03 \x01(\x04R\x10recoveredThrough\"`\n" +
 	"\bFounding\x12\x1b\n" +
 	"\tbegins_at\x18\x01 \x01(\x04R\bbeginsAt\x127\n" +
 	"\bfounders\x18\x02 \x01(\v2\x1b.ledgerline.wire.MembershipR\bfounders\"\xe7\x01\n" +
@@ -10096,115 +10116,116 @@ var file_internal_core_wire_wire_proto_depIdxs = []int32{
 	69,  // 34: ledgerline.wire.Message.head:type_name -> ledgerline.wire.Head
 	74,  // 35: ledgerline.wire.Message.ping:type_name -> ledgerline.wire.Ping
 	75,  // 36: ledgerline.wire.Message.echo:type_name -> ledgerline.wire.Echo
-	80,  // 37: ledgerline.wire.Founding.founders:type_name -> ledgerline.wire.Membership
-	10,  // 38: ledgerline.wire.Submission.bundles:type_name -> ledgerline.wire.Bundle
-	16,  // 39: ledgerline.wire.Submission.receipt:type_name -> ledgerline.wire.Receipt
-	15,  // 40: ledgerline.wire.Submission.callers:type_name -> ledgerline.wire.Callers
-	13,  // 41: ledgerline.wire.Submission.demand:type_name -> ledgerline.wire.Demand
-	12,  // 42: ledgerline.wire.Submission.unresolved:type_name -> ledgerline.wire.Unresolved
-	17,  // 43: ledgerline.wire.Receipt.omissions:type_name -> ledgerline.wire.Omission
-	0,   // 44: ledgerline.wire.Refusal.reason:type_name -> ledgerline.wire.Refusal.Reason
-	10,  // 45: ledgerline.wire.Round.writes:type_name -> ledgerline.wire.Bundle
-	10,  // 46: ledgerline.wire.Round.reads:type_name -> ledgerline.wire.Bundle
-	25,  // 47: ledgerline.wire.Round.control:type_name -> ledgerline.wire.Control
-	24,  // 48: ledgerline.wire.Round.layout:type_name -> ledgerline.wire.CellLayout
-	92,  // 49: ledgerline.wire.CellLayout.nodes:type_name -> ledgerline.wire.CellLayout.Node
-	30,  // 50: ledgerline.wire.Control.certify:type_name -> ledgerline.wire.Certificate
-	39,  // 51: ledgerline.wire.Control.ejections:type_name -> ledgerline.wire.Ejection
-	32,  // 52: ledgerline.wire.Control.audit:type_name -> ledgerline.wire.Audit
-	28,  // 53: ledgerline.wire.Control.seatings:type_name -> ledgerline.wire.Seating
-	41,  // 54: ledgerline.wire.Control.restorations:type_name -> ledgerline.wire.Restoration
-	27,  // 55: ledgerline.wire.Control.promotions:type_name -> ledgerline.wire.Promotion
-	33,  // 56: ledgerline.wire.Control.tie:type_name -> ledgerline.wire.Tie
-	38,  // 57: ledgerline.wire.Control.orders:type_name -> ledgerline.wire.Order
-	35,  // 58: ledgerline.wire.Control.dissents:type_name -> ledgerline.wire.Dissent
-	26,  // 59: ledgerline.wire.Control.unchecked:type_name -> ledgerline.wire.Unchecked
-	39,  // 60: ledgerline.wire.Control.strikes:type_name -> ledgerline.wire.Ejection
-	34,  // 61: ledgerline.wire.Control.audited:type_name -> ledgerline.wire.Suspect
-	29,  // 62: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
-	32,  // 63: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
-	30,  // 64: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
-	93,  // 65: ledgerline.wire.Tie.claims:type_name -> ledgerline.wire.Tie.Claim
-	94,  // 66: ledgerline.wire.Suspect.covered:type_name -> ledgerline.wire.Suspect.Span
-	95,  // 67: ledgerline.wire.Dissent.checks:type_name -> ledgerline.wire.Dissent.Check
-	6,   // 68: ledgerline.wire.Order.kind:type_name -> ledgerline.wire.Command.Kind
-	2,   // 69: ledgerline.wire.Ejection.reason:type_name -> ledgerline.wire.Ejection.Reason
-	40,  // 70: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
-	34,  // 71: ledgerline.wire.Ejection.witnesses:type_name -> ledgerline.wire.Suspect
-	57,  // 72: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
-	29,  // 73: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
-	46,  // 74: ledgerline.wire.State.directives:type_name -> ledgerline.wire.Directive
-	30,  // 75: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
-	39,  // 76: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
-	47,  // 77: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
-	80,  // 78: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
-	33,  // 79: ledgerline.wire.State.ties:type_name -> ledgerline.wire.Tie
-	34,  // 80: ledgerline.wire.State.suspects:type_name -> ledgerline.wire.Suspect
-	38,  // 81: ledgerline.wire.State.orders:type_name -> ledgerline.wire.Order
-	43,  // 82: ledgerline.wire.State.eras:type_name -> ledgerline.wire.Era
-	35,  // 83: ledgerline.wire.State.dissents:type_name -> ledgerline.wire.Dissent
-	26,  // 84: ledgerline.wire.State.unchecked:type_name -> ledgerline.wire.Unchecked
-	24,  // 85: ledgerline.wire.State.layout:type_name -> ledgerline.wire.CellLayout
-	44,  // 86: ledgerline.wire.KeptState.copy:type_name -> ledgerline.wire.StateCopy
-	52,  // 87: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
-	10,  // 88: ledgerline.wire.Placement.bundle:type_name -> ledgerline.wire.Bundle
-	48,  // 89: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
-	49,  // 90: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
-	18,  // 91: ledgerline.wire.Deliveries.resend:type_name -> ledgerline.wire.Resend
-	50,  // 92: ledgerline.wire.Deliveries.placements:type_name -> ledgerline.wire.Placement
-	53,  // 93: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
-	57,  // 94: ledgerline.wire.Replies.statement:type_name -> ledgerline.wire.Statement
-	53,  // 95: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
-	57,  // 96: ledgerline.wire.Relay.statement:type_name -> ledgerline.wire.Statement
-	57,  // 97: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
-	3,   // 98: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
-	57,  // 99: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
-	57,  // 100: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
-	57,  // 101: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
-	66,  // 102: ledgerline.wire.Complaint.range:type_name -> ledgerline.wire.RangeRequest
-	4,   // 103: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
-	57,  // 104: ledgerline.wire.Status.durability:type_name -> ledgerline.wire.Statement
-	63,  // 105: ledgerline.wire.Status.opening:type_name -> ledgerline.wire.Opening
-	62,  // 106: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
-	37,  // 107: ledgerline.wire.Status.replayed:type_name -> ledgerline.wire.Replayed
-	57,  // 108: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
-	66,  // 109: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
-	57,  // 110: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
-	77,  // 111: ledgerline.wire.ClockProbe.headway:type_name -> ledgerline.wire.Headway
-	76,  // 112: ledgerline.wire.Ping.fitness:type_name -> ledgerline.wire.Fitness
-	77,  // 113: ledgerline.wire.Fitness.headway:type_name -> ledgerline.wire.Headway
-	52,  // 114: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
-	52,  // 115: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
-	80,  // 116: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
-	9,   // 117: ledgerline.wire.Standing.founding:type_name -> ledgerline.wire.Founding
-	85,  // 118: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
-	24,  // 119: ledgerline.wire.Processes.offers:type_name -> ledgerline.wire.CellLayout
-	46,  // 120: ledgerline.wire.DisposalReport.directives:type_name -> ledgerline.wire.Directive
-	40,  // 121: ledgerline.wire.DisposalReport.durability_proofs:type_name -> ledgerline.wire.Evidence
-	84,  // 122: ledgerline.wire.DisposalReport.reach:type_name -> ledgerline.wire.Reach
-	24,  // 123: ledgerline.wire.DisposalReport.layout:type_name -> ledgerline.wire.CellLayout
-	83,  // 124: ledgerline.wire.DisposalReport.silences:type_name -> ledgerline.wire.Silence
-	8,   // 125: ledgerline.wire.DisposalReport.life:type_name -> ledgerline.wire.Life
-	29,  // 126: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
-	87,  // 127: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
-	47,  // 128: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
-	15,  // 129: ledgerline.wire.View.callers:type_name -> ledgerline.wire.Callers
-	14,  // 130: ledgerline.wire.View.budget:type_name -> ledgerline.wire.Budget
-	26,  // 131: ledgerline.wire.View.unchecked:type_name -> ledgerline.wire.Unchecked
-	5,   // 132: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
-	85,  // 133: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
-	61,  // 134: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
-	36,  // 135: ledgerline.wire.Member.replay:type_name -> ledgerline.wire.Replay
-	39,  // 136: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
-	43,  // 137: ledgerline.wire.History.eras:type_name -> ledgerline.wire.Era
-	6,   // 138: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
-	52,  // 139: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
-	1,   // 140: ledgerline.wire.Dissent.Check.outcome:type_name -> ledgerline.wire.Dissent.Check.Outcome
-	141, // [141:141] is the sub-list for method output_type
-	141, // [141:141] is the sub-list for method input_type
-	141, // [141:141] is the sub-list for extension type_name
-	141, // [141:141] is the sub-list for extension extendee
-	0,   // [0:141] is the sub-list for field type_name
+	43,  // 37: ledgerline.wire.Message.last_era:type_name -> ledgerline.wire.Era
+	80,  // 38: ledgerline.wire.Founding.founders:type_name -> ledgerline.wire.Membership
+	10,  // 39: ledgerline.wire.Submission.bundles:type_name -> ledgerline.wire.Bundle
+	16,  // 40: ledgerline.wire.Submission.receipt:type_name -> ledgerline.wire.Receipt
+	15,  // 41: ledgerline.wire.Submission.callers:type_name -> ledgerline.wire.Callers
+	13,  // 42: ledgerline.wire.Submission.demand:type_name -> ledgerline.wire.Demand
+	12,  // 43: ledgerline.wire.Submission.unresolved:type_name -> ledgerline.wire.Unresolved
+	17,  // 44: ledgerline.wire.Receipt.omissions:type_name -> ledgerline.wire.Omission
+	0,   // 45: ledgerline.wire.Refusal.reason:type_name -> ledgerline.wire.Refusal.Reason
+	10,  // 46: ledgerline.wire.Round.writes:type_name -> ledgerline.wire.Bundle
+	10,  // 47: ledgerline.wire.Round.reads:type_name -> ledgerline.wire.Bundle
+	25,  // 48: ledgerline.wire.Round.control:type_name -> ledgerline.wire.Control
+	24,  // 49: ledgerline.wire.Round.layout:type_name -> ledgerline.wire.CellLayout
+	92,  // 50: ledgerline.wire.CellLayout.nodes:type_name -> ledgerline.wire.CellLayout.Node
+	30,  // 51: ledgerline.wire.Control.certify:type_name -> ledgerline.wire.Certificate
+	39,  // 52: ledgerline.wire.Control.ejections:type_name -> ledgerline.wire.Ejection
+	32,  // 53: ledgerline.wire.Control.audit:type_name -> ledgerline.wire.Audit
+	28,  // 54: ledgerline.wire.Control.seatings:type_name -> ledgerline.wire.Seating
+	41,  // 55: ledgerline.wire.Control.restorations:type_name -> ledgerline.wire.Restoration
+	27,  // 56: ledgerline.wire.Control.promotions:type_name -> ledgerline.wire.Promotion
+	33,  // 57: ledgerline.wire.Control.tie:type_name -> ledgerline.wire.Tie
+	38,  // 58: ledgerline.wire.Control.orders:type_name -> ledgerline.wire.Order
+	35,  // 59: ledgerline.wire.Control.dissents:type_name -> ledgerline.wire.Dissent
+	26,  // 60: ledgerline.wire.Control.unchecked:type_name -> ledgerline.wire.Unchecked
+	39,  // 61: ledgerline.wire.Control.strikes:type_name -> ledgerline.wire.Ejection
+	34,  // 62: ledgerline.wire.Control.audited:type_name -> ledgerline.wire.Suspect
+	29,  // 63: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
+	32,  // 64: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
+	30,  // 65: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
+	93,  // 66: ledgerline.wire.Tie.claims:type_name -> ledgerline.wire.Tie.Claim
+	94,  // 67: ledgerline.wire.Suspect.covered:type_name -> ledgerline.wire.Suspect.Span
+	95,  // 68: ledgerline.wire.Dissent.checks:type_name -> ledgerline.wire.Dissent.Check
+	6,   // 69: ledgerline.wire.Order.kind:type_name -> ledgerline.wire.Command.Kind
+	2,   // 70: ledgerline.wire.Ejection.reason:type_name -> ledgerline.wire.Ejection.Reason
+	40,  // 71: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
+	34,  // 72: ledgerline.wire.Ejection.witnesses:type_name -> ledgerline.wire.Suspect
+	57,  // 73: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
+	29,  // 74: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
+	46,  // 75: ledgerline.wire.State.directives:type_name -> ledgerline.wire.Directive
+	30,  // 76: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
+	39,  // 77: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
+	47,  // 78: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
+	80,  // 79: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
+	33,  // 80: ledgerline.wire.State.ties:type_name -> ledgerline.wire.Tie
+	34,  // 81: ledgerline.wire.State.suspects:type_name -> ledgerline.wire.Suspect
+	38,  // 82: ledgerline.wire.State.orders:type_name -> ledgerline.wire.Order
+	43,  // 83: ledgerline.wire.State.eras:type_name -> ledgerline.wire.Era
+	35,  // 84: ledgerline.wire.State.dissents:type_name -> ledgerline.wire.Dissent
+	26,  // 85: ledgerline.wire.State.unchecked:type_name -> ledgerline.wire.Unchecked
+	24,  // 86: ledgerline.wire.State.layout:type_name -> ledgerline.wire.CellLayout
+	44,  // 87: ledgerline.wire.KeptState.copy:type_name -> ledgerline.wire.StateCopy
+	52,  // 88: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
+	10,  // 89: ledgerline.wire.Placement.bundle:type_name -> ledgerline.wire.Bundle
+	48,  // 90: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
+	49,  // 91: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
+	18,  // 92: ledgerline.wire.Deliveries.resend:type_name -> ledgerline.wire.Resend
+	50,  // 93: ledgerline.wire.Deliveries.placements:type_name -> ledgerline.wire.Placement
+	53,  // 94: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
+	57,  // 95: ledgerline.wire.Replies.statement:type_name -> ledgerline.wire.Statement
+	53,  // 96: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
+	57,  // 97: ledgerline.wire.Relay.statement:type_name -> ledgerline.wire.Statement
+	57,  // 98: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
+	3,   // 99: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
+	57,  // 100: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
+	57,  // 101: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
+	57,  // 102: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
+	66,  // 103: ledgerline.wire.Complaint.range:type_name -> ledgerline.wire.RangeRequest
+	4,   // 104: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
+	57,  // 105: ledgerline.wire.Status.durability:type_name -> ledgerline.wire.Statement
+	63,  // 106: ledgerline.wire.Status.opening:type_name -> ledgerline.wire.Opening
+	62,  // 107: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
+	37,  // 108: ledgerline.wire.Status.replayed:type_name -> ledgerline.wire.Replayed
+	57,  // 109: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
+	66,  // 110: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
+	57,  // 111: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
+	77,  // 112: ledgerline.wire.ClockProbe.headway:type_name -> ledgerline.wire.Headway
+	76,  // 113: ledgerline.wire.Ping.fitness:type_name -> ledgerline.wire.Fitness
+	77,  // 114: ledgerline.wire.Fitness.headway:type_name -> ledgerline.wire.Headway
+	52,  // 115: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
+	52,  // 116: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
+	80,  // 117: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
+	9,   // 118: ledgerline.wire.Standing.founding:type_name -> ledgerline.wire.Founding
+	85,  // 119: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
+	24,  // 120: ledgerline.wire.Processes.offers:type_name -> ledgerline.wire.CellLayout
+	46,  // 121: ledgerline.wire.DisposalReport.directives:type_name -> ledgerline.wire.Directive
+	40,  // 122: ledgerline.wire.DisposalReport.durability_proofs:type_name -> ledgerline.wire.Evidence
+	84,  // 123: ledgerline.wire.DisposalReport.reach:type_name -> ledgerline.wire.Reach
+	24,  // 124: ledgerline.wire.DisposalReport.layout:type_name -> ledgerline.wire.CellLayout
+	83,  // 125: ledgerline.wire.DisposalReport.silences:type_name -> ledgerline.wire.Silence
+	8,   // 126: ledgerline.wire.DisposalReport.life:type_name -> ledgerline.wire.Life
+	29,  // 127: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
+	87,  // 128: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
+	47,  // 129: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
+	15,  // 130: ledgerline.wire.View.callers:type_name -> ledgerline.wire.Callers
+	14,  // 131: ledgerline.wire.View.budget:type_name -> ledgerline.wire.Budget
+	26,  // 132: ledgerline.wire.View.unchecked:type_name -> ledgerline.wire.Unchecked
+	5,   // 133: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
+	85,  // 134: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
+	61,  // 135: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
+	36,  // 136: ledgerline.wire.Member.replay:type_name -> ledgerline.wire.Replay
+	39,  // 137: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
+	43,  // 138: ledgerline.wire.History.eras:type_name -> ledgerline.wire.Era
+	6,   // 139: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
+	52,  // 140: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
+	1,   // 141: ledgerline.wire.Dissent.Check.outcome:type_name -> ledgerline.wire.Dissent.Check.Outcome
+	142, // [142:142] is the sub-list for method output_type
+	142, // [142:142] is the sub-list for method input_type
+	142, // [142:142] is the sub-list for extension type_name
+	142, // [142:142] is the sub-list for extension extendee
+	0,   // [0:142] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_wire_wire_proto_init() }

@@ -25,8 +25,11 @@ const (
 	askTime = time.Second
 )
 
+// wardensMark begins the server name of a warden's call.
+const wardensMark = "lives."
+
 // wardensPass gives the wardens a ration apart from that of `deploy`.
-func wardensPass(o *Orders) string { return "lives." + o.Deputy.Trust().Pass() }
+func wardensPass(o *Orders) string { return wardensMark + o.Deputy.Trust().Pass() }
 
 // tellOfLives is all that a warden may learn from another.
 func (s *server) tellOfLives() *Answer {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -147,7 +148,7 @@ func (s *server) configFor(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		return nil, err
 	}
 	return credentials.NodeConfig(cell, func(peer pki.Node) error {
-		asksOfLives := peer.Kind == string(node.Warden) && ration == s.wardens
+		asksOfLives := peer.Kind == string(node.Warden) && strings.HasPrefix(hello.ServerName, wardensMark)
 		if peer.Kind != DeployerKind && !asksOfLives {
 			return errors.New("only `deploy` may call a warden")
 		}

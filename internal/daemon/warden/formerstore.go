@@ -18,6 +18,7 @@ import (
 
 // A store from before the cell began again is no copy of its state. Its executor would contradict the log, and be rebuilt,
 // and the store be deleted on the word of a history that never had it. So it goes beside the folder, where nothing deletes it.
+// So does one that has missed a recovery, and holds checkpoints which that gave up.
 
 const formerMark = ".former-life-"
 
@@ -47,12 +48,12 @@ func (sv *supervisor) lifeIn(dir string) *wire.Life {
 // disowns is false of every store while a recovery waits to commit here, since that may go back to a former life.
 func (g *cellGroup) disowns(store *wire.Life) bool {
 	latest := g.lives.latest.Load()
-	return g.config.Load().recoveredAt <= latest.At && latest.Disowns(store)
+	return g.config.Load().recoveredAt <= latest.GetAt() && latest.Disowns(store)
 }
 
 // isDisowned reports whether the node is an executor with a store of another life, in use or set aside.
 func (sv *supervisor) isDisowned() bool {
-	return sv.node.Kind == node.Executor && sv.group.lives.latest.Load().At != 0 && sv.disownedStores() != nil
+	return sv.node.Kind == node.Executor && sv.group.lives.latest.Load().GetAt() != 0 && sv.disownedStores() != nil
 }
 
 func (sv *supervisor) disownedStores() (paths []string) {
@@ -73,6 +74,7 @@ func (sv *supervisor) leaveFormerLife(ctx context.Context) error {
 		return nil
 	}
 	store := sv.storeLife()
+	var former []string
 	if sv.isDisowned() {
 		sv.log.Warn("the store is of a former life of the cell, so the executor waits for a monitor of the latest")
 		for !sv.group.lives.isHeard.Load() {
@@ -80,20 +82,36 @@ func (sv *supervisor) leaveFormerLife(ctx context.Context) error {
 				return ctx.Err()
 			}
 		}
-		err := sv.keepDisownedStores()
-		if err != nil {
-			return fmt.Errorf("its store is of a former life of the cell, and cannot be set aside; move it away: %w", err)
-		}
+		former = sv.disownedStores()
+	} else if sv.holdsLostRounds(ctx) {
+		former = []string{sv.folder.target()}
+	}
+	err := sv.keepAside(former)
+	if err != nil {
+		return fmt.Errorf("its store is of a former life of the cell, and cannot be set aside; move it away: %w", err)
 	}
 	store.startedOn.Store(sv.lifeIn(string(sv.folder)))
 	store.kept.Store(sv.folder.formerStore())
 	return nil
 }
 
-func (sv *supervisor) keepDisownedStores() error {
+// holdsLostRounds reports whether the store is about to be given up, and has missed a recovery that lacks some of it.
+func (sv *supervisor) holdsLostRounds(ctx context.Context) bool {
+	latest, s := sv.group.lives.latest.Load(), sv.read()
+	if s.decommissioned < s.incarnation || sv.storeLife().startedOn.Load().GetAt() >= latest.GetAt() {
+		return false
+	}
+	newest, _ := newestProvenIn(ctx, string(sv.folder), sv.group.config.Load().disposal.Formerly) // the rebuild meets the same error
+	return latest.GaveUp(newest)
+}
+
+func (sv *supervisor) keepAside(stores []string) error {
+	if stores == nil {
+		return nil
+	}
 	sv.moving.Lock()
 	defer sv.moving.Unlock()
-	for _, path := range sv.disownedStores() {
+	for _, path := range stores {
 		if !folder(path).hasData() {
 			continue // an operator has moved it
 		}

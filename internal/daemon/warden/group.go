@@ -273,7 +273,7 @@ func (g *cellGroup) report(mesh *link.Mesh) {
 	for _, monitor := range g.config.Load().described.Monitors {
 		processes := &wire.Processes{AskedAt: int64(g.now()), Processes: described}
 		g.choice.Tell(processes, g.sinceLink[monitor], g.proposed.Load().within(proposalLasts))
-		mesh.Send(monitor, &wire.Message{Body: &wire.Message_Processes{Processes: processes}, Life: g.lives.latest.Load().At})
+		mesh.Send(monitor, &wire.Message{Body: &wire.Message_Processes{Processes: processes}, Life: g.lives.latest.Load().GetAt()})
 	}
 }
 

@@ -21,7 +21,7 @@ import (
 // A warden keeps the latest life of each cell that is known to have committed, and tells the monitors (journal/lives.md).
 // It notes that both with the data and with its orders, since either may be replaced by an old copy.
 
-// lifeDir holds a file for each cell that `begin` or `recover` has touched, with the two numbers of a wire.Life.
+// lifeDir holds a file for each cell that `begin` or `recover` has touched, with the numbers of a wire.Life.
 const lifeDir = "latest-life"
 
 // lives is what a warden knows of one cell's.
@@ -49,7 +49,7 @@ func NotedLife(cell string, dirs ...string) *wire.Life {
 		}
 		noted := new(wire.Life)
 		text, _ := os.ReadFile(filepath.Join(dir, lifeDir, cell)) // without it, the monitors tell of the life again
-		_, err := fmt.Sscanln(string(text), &noted.At, &noted.BeganAt)
+		_, err := fmt.Sscanln(string(text), &noted.At, &noted.BeganAt, &noted.RecoveredThrough)
 		if err == nil && noted.At > latest.At {
 			latest = noted
 		}
@@ -61,7 +61,7 @@ func noteLife(dir, cell string, life *wire.Life) error {
 	// A folder that is just being replaced must not be made again.
 	_, err := os.Stat(dir)
 	if err == nil {
-		err = disk.Replace(osdisk.Dir(dir), lifeDir+"/"+cell, fmt.Appendln(nil, life.At, life.BeganAt))
+		err = disk.Replace(osdisk.Dir(dir), lifeDir+"/"+cell, fmt.Appendln(nil, life.At, life.BeganAt, life.RecoveredThrough))
 	}
 	if err != nil {
 		return err
@@ -89,7 +89,7 @@ func (g *cellGroup) noteLife() (err error) {
 
 // learn takes the news that a life has committed. What the monitors of an earlier one have said is then void.
 func (g *cellGroup) learn(life *wire.Life) {
-	if life.GetAt() <= g.lives.latest.Load().At {
+	if life.GetAt() <= g.lives.latest.Load().GetAt() {
 		return
 	}
 	g.log.Info("a later life of the cell has committed", "life", life.At, "began_at", life.BeganAt)
@@ -109,7 +109,7 @@ func (g *cellGroup) hearLife(report *wire.DisposalReport) (heeds bool) {
 		return true
 	}
 	g.learn(report.Life)
-	if report.Life.At < g.lives.latest.Load().At {
+	if report.Life.At < g.lives.latest.Load().GetAt() {
 		return false
 	}
 	g.lives.isHeard.Store(true)
@@ -119,7 +119,7 @@ func (g *cellGroup) hearLife(report *wire.DisposalReport) (heeds bool) {
 // hearPeer takes what another warden says of the cell.
 func (g *cellGroup) hearPeer(told CellState) {
 	g.learn(told.Life)
-	if told.Life.GetAt() < g.lives.latest.Load().At || told.RecoveredAt == nil || told.Committed == nil || !g.warden.isSigned(g.name, told.Committed) {
+	if told.Life.GetAt() < g.lives.latest.Load().GetAt() || told.RecoveredAt == nil || told.Committed == nil || !g.warden.isSigned(g.name, told.Committed) {
 		return
 	}
 	changed := g.choice.HearOfLife(told.Life, told.Committed, *told.RecoveredAt)
@@ -161,7 +161,7 @@ func (f *founding) followsALife() bool {
 
 // describeLife completes what a monitor is told of its cell.
 func (g *cellGroup) describeLife(cell *node.Cell) {
-	cell.Life = g.lives.latest.Load().At
+	cell.Life = g.lives.latest.Load().GetAt()
 	if !cell.Founded && (cell.Life != 0 || g.founding.followsALife()) {
 		cell.BeginsAt = max(wire.LifeAfter(max(cell.Life, cell.RecoveredAt), time.Now()), wire.LeastLife)
 	}

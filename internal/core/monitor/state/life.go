@@ -21,3 +21,12 @@ func (s *State) CommittedLife() *wire.Life {
 	}
 	return s.Life()
 }
+
+// Postdates reports whether another log, by its last era, is of a life that ended before this one began, although neither has a number.
+// That is so if an earlier release began the cell again, or an old copy of a permit did. In one history, no era precedes one of a lower term.
+func (s *State) Postdates(last *wire.Era) bool {
+	if last == nil || len(s.Eras) == 0 || last.Term >= wire.LeastLife {
+		return false
+	}
+	return s.Eras[0].Term <= last.Term && s.Eras[0].Began > last.Ended
+}

@@ -1,0 +1,108 @@
+package recovery
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+	"ledgerline/internal/daemon/warden"
+)
+
+func (p *past) seatsAt(round uint64) []*Folder {
+	return []*Folder{p.folder("e1", round/10-1, round), p.folder("e2", round/10-1, round), p.folder("e3", round/10-1, round)}
+}
+
+func TestALogIsInstalledOnlyWithTheLayoutThatItWasMadeFor(t *testing.T) {
+	p := newPast(t).runTo(30)
+	log, _ := p.decide(Choices{}, p.seatsAt(30)...)
+	with := func(machine string, moves uint64) []*wire.CellLayout_Node {
+		return []*wire.CellLayout_Node{{Id: "m1", Machine: machine, Moves: moves}}
+	}
+	earlier := &wire.CellLayout{Cell: p.cell.Name, Serial: 1, Nodes: with("c", 0)}
+	made := earlier.Child(0, with("d", 1))
+	if err := log.Bind(made); err != nil {
+		t.Fatal(err)
+	}
+	for name, given := range map[string]struct {
+		inFolder *wire.CellLayout
+		installs bool
+	}{
+		"the same":              {made, true},
+		"a machine replaced":    {made.Child(0, with("d", 2)), true},
+		"from before a move":    {earlier, false},
+		"with a later move":     {made.Child(0, with("e", 2)), false},
+		"of a rival deployment": {earlier.Child(5, with("d", 2)), false},
+	} {
+		m := p.machine(t.TempDir())
+		m.Orders, m.Layout = t.TempDir(), given.inFolder
+		_, err := Install(m, log)
+		written := len(must(os.ReadDir(m.Dir))) + len(must(os.ReadDir(m.Orders)))
+		if (err == nil) != given.installs || (written > 0) != given.installs {
+			t.Errorf("%s: %d names were written, and the error is %v", name, written, err)
+		}
+	}
+}
+
+// An absent monitor has had elections in that life, which a fast clock numbered.
+func TestARecoveryFollowsALifeFromTheFutureByMoreThanItsTerms(t *testing.T) {
+	p := newPast(t).runTo(30)
+	future := uint64(time.Now().AddDate(1, 0, 0).UnixMilli())
+	p.state.RecoveredAt = future
+	p.copyState()
+	if recovered := p.expectLog(30, acceptLoss, p.seatsAt(30)...); recovered.RecoveredAt < future+1_000_000 {
+		t.Errorf("the new log's term is only %d above the last recovery's", recovered.RecoveredAt-future)
+	}
+}
+
+func TestARecoveryFollowsTheLifeThatAMachineHasNoted(t *testing.T) {
+	p := newPast(t).runTo(30)
+	m := p.machine(t.TempDir())
+	note := filepath.Join(m.Dir, "latest-life", p.cell.Name)
+	if os.MkdirAll(filepath.Dir(note), 0o700) != nil || os.WriteFile(note, []byte("9000000000000 0 0\n"), 0o600) != nil {
+		t.Fatal("cannot write the note")
+	}
+	log, _ := p.decide(Choices{}, p.seatsAt(30)...)
+	if _, err := Install(m, log); err == nil {
+		t.Error("a log was installed that the monitors would take no part with")
+	}
+	gathered := Gather(m)
+	gathered.Folders = p.seatsAt(30)
+	log = must(must(Decide(p.cell, p.authority.Trust(), []*Gathered{gathered}, acceptLoss)).Log(time.Now()))
+	if _, err := Install(m, log); err != nil || must(log.RecoveredAt()) <= warden.NotedLife(p.cell.Name, m.Dir).At {
+		t.Errorf("the log is of %d, and its installation gave %v", must(log.RecoveredAt()), err)
+	}
+}
+
+func TestFoldersFromBeforeAndAfterABeginningAreNotMixed(t *testing.T) {
+	p := newPast(t).runTo(30)
+	former := p.folder("e4", 0, 0)
+	p.state.BeganAt = wire.LeastLife
+	p.copyState()
+	folders := append(p.seatsAt(30), former)
+	p.expectObstacle("of a former life: e4.", acceptLoss, folders...)
+	recovered := p.expectLog(30, Choices{AcceptLoss: true, Without: []string{"e4"}}, folders...)
+	if !proto.Equal(recovered.Life(), &wire.Life{At: recovered.RecoveredAt, BeganAt: wire.LeastLife, RecoveredThrough: 30}) {
+		t.Errorf("the recovered life is %v", recovered.Life())
+	}
+}
+
+func TestTheReportNamesAbsentMachinesThatAreAMajority(t *testing.T) {
+	for absent, named := range map[int]bool{1: false, 2: true} {
+		p := newPast(t).runTo(30)
+		for i, n := range p.cell.Nodes {
+			if n.Kind == node.Monitor && i < absent {
+				p.cell.Nodes[i].Machine = "host-of-" + n.ID
+			}
+		}
+		_, report := p.decide(acceptLoss, p.seatsAt(30)...)
+		if strings.Contains(report, "host-of-m1, host-of-m2 are a majority") != named || strings.Contains(report, "are a majority") != named {
+			t.Errorf("with %d away:\n%s", absent, report)
+		}
+	}
+}
