@@ -22,7 +22,7 @@ import (
 	"ledgerline/internal/daemon/warden"
 )
 
-// A warden answers `deploy` over mutual TLS: one Request and one Answer on each connection, in JSON.
+// A warden answers `deploy` over mutual TLS: one Request and one Answer on each connection, in JSON. lives.go has what it tells other wardens.
 
 // DeployerKind is the kind in the caller's certificate. No deputy may vouch for it, so the caller has the authority's key.
 const DeployerKind = "deployer"

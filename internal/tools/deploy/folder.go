@@ -9,6 +9,7 @@
 //	recovered/CELL       the time of a cell's last recovery, if it has had one
 //	may-begin/CELL       a new cell's permit to begin
 //	founded/CELL         the note that takes its place once the cell is seen to have begun
+//	latest-life/CELL     left by `begin`, so that the cell starts a new life
 //	machines/NAME/       all that one machine needs:
 //	  layout.toml
 //	  deputy.pem           the authority for its own nodes
@@ -16,6 +17,7 @@
 //	  may-begin/CELL
 //	  founded/CELL
 //	  recovered/CELL
+//	  latest-life/CELL
 package deploy
 
 import (
