@@ -79,8 +79,6 @@ type inquirer struct {
 	heardAt node.Ticks
 	// standing is that answer, or nil.
 	standing *wire.Standing
-	// isFormer says that its last inquiry or answer showed the log of a former life that has no number.
-	isFormer bool
 }
 
 func newJoiner(m *Monitor, note Note) *joiner {

@@ -42,7 +42,7 @@ func (m *Monitor) hearLife(from *node.Peer, message *wire.Message) (heeds bool) 
 		m.joiner.forgetFormerLives()
 	}
 	if !m.isOutlived() {
-		return from.Kind != node.Monitor || m.joiner.hearEra(m.idOf(from.ID), message)
+		return from.Kind != node.Monitor || m.hearEra(m.idOf(from.ID), message)
 	}
 	if max(message.GetInquiry().GetLast().GetTerm(), message.GetStanding().GetLast().GetTerm()) >= m.life && message.Life >= m.life {
 		m.env.Fail(ErrOutlived)
@@ -61,15 +61,14 @@ func (m *Monitor) leaveIfOutlived() {
 }
 
 // hearEra shuts out a peer whose log is of a former life that has no number. Only clocks order those, so neither side gives its log up.
-func (j *joiner) hearEra(id rejoin.ID, message *wire.Message) (heeds bool) {
-	peer := &j.peers[id]
+func (m *Monitor) hearEra(id rejoin.ID, message *wire.Message) (heeds bool) {
 	if message.GetInquiry() != nil || message.GetStanding() != nil {
-		peer.isFormer = j.m.state.Postdates(message.LastEra)
+		m.isFormer[id] = m.state.Postdates(message.LastEra)
 	}
-	if peer.isFormer {
-		j.gate.Forget(id)
+	if m.isFormer[id] {
+		m.joiner.gate.Forget(id)
 	}
-	return !peer.isFormer
+	return !m.isFormer[id]
 }
 
 // forgetFormerLives has a monitor that waits for its admission ask again those peers that may have answered for a former life.
@@ -150,8 +149,8 @@ func (j *joiner) otherLife() string {
 
 // formerLifeAlarms names the logs and the stores of other lives that have come back.
 func (l *leader) formerLifeAlarms() (alarms []string) {
-	for id, peer := range l.joiner.peers {
-		if peer.isFormer {
+	for id, isFormer := range l.isFormer {
+		if isFormer {
 			alarms = append(alarms, l.describe(rejoin.ID(id))+" has a log from before the cell began again, and takes no part: "+
 				"stop its warden, move the cell's data away from that machine, and start the warden again")
 		}

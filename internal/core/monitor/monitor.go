@@ -52,8 +52,10 @@ type Monitor struct {
 	reckoner reckoning
 	joiner   *joiner
 	// life is the latest that others have said to have committed.
-	life  uint64
-	words words
+	life uint64
+	// isFormer marks the peers that last showed the log of a former life which has no number.
+	isFormer [rejoin.MaxMonitors + 1]bool
+	words    words
 	// owed are the entries that the list of revocations must gain before the cell serves.
 	owed  []string
 	doors doors
