@@ -77,6 +77,14 @@ func (s *clusterState) checkAffordable(moves []planner.Move) error {
 			return fmt.Errorf("nothing was written, since %w: try again when that has changed", err)
 		}
 		for _, m := range moves {
+			if m.Cell == c.Name && m.To != m.From {
+				err = cmp.Or(err, s.survey.CheckRelease(c.Name, m.To))
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("nothing was written, because %w", err)
+		}
+		for _, m := range moves {
 			if m.Cell == c.Name {
 				err = cmp.Or(err, s.health[c.Name].CheckNotLastCopy(&c, moves, m))
 			}

@@ -20,6 +20,7 @@ import (
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/daemon/warden"
+	"ledgerline/meta"
 )
 
 // A warden answers `deploy` over mutual TLS: one Request and one Answer on each connection, in JSON. lives.go has what it tells other wardens.
@@ -51,6 +52,8 @@ type Answer struct {
 	Cells  map[string]warden.CellState
 	// TellsOfImport is always set. Without it, the deploy of 0.6.0 adds no cell to an imported cluster.
 	TellsOfImport bool
+	// NewestRules are those of the warden's release. One of 0.7.0 does not say.
+	NewestRules meta.Rules
 }
 
 // server answers for one warden.
@@ -162,7 +165,7 @@ func (s *server) answer(request *Request) *Answer {
 	}
 	s.folder.Lock()
 	defer s.folder.Unlock()
-	answer := &Answer{TellsOfImport: true}
+	answer := &Answer{TellsOfImport: true, NewestRules: meta.NewestRules}
 	present := s.orders.Load()
 	if request.Delivery != nil {
 		err := request.Delivery.accept(present, s.warden)

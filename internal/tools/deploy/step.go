@@ -231,6 +231,8 @@ func (r *run) choose(c *cluster.Cell, moves []planner.Move) (now []planner.Move,
 		// A new host gets no folder until its machine's old keys are superseded.
 		case m.To == "", m.To == m.From, r.survey.isFit(c.Name, m.To) && r.undelivered(m.To) == nil:
 			possible = append(possible, m)
+		case r.survey.CheckRelease(c.Name, m.To) != nil:
+			obstacles = append(obstacles, obstacle{r.survey.CheckRelease(c.Name, m.To), startPatience})
 		case r.undelivered(m.To) != nil:
 			obstacles = append(obstacles, obstacle{r.undelivered(m.To), usualPatience})
 		case r.survey.Answers(m.To):

@@ -229,9 +229,9 @@ func (s *Survey) isSilent(c *cluster.Cell, machine string, atLeast time.Duration
 	return agreeing > len(monitors)/2
 }
 
-// isFit reports whether a machine could run more of a cell's nodes: its warden hears the leader, and its disk has room.
+// isFit reports whether a machine could run more of a cell's nodes: its warden hears the leader and has the rules, and its disk has room.
 func (s *Survey) isFit(cell, machine string) bool {
-	if !s.Answers(machine) {
+	if !s.Answers(machine) || s.CheckRelease(cell, machine) != nil {
 		return false
 	}
 	view := s.answers[machine].Cells[cell].View
