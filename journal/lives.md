@@ -28,7 +28,7 @@ Every new field is one that 0.7.0 ignores and keeps, so none of this waits for a
 
 ## What is left
 
-- A former life that reaches nobody who knows of the later one cannot tell. Nor can it once the keys have been rotated, since the wardens then refuse each other.
+- A former life that reaches nobody who knows of the later one cannot tell. Nor can it once the keys have been rotated, since the wardens then refuse each other. A warden of 0.7.0 does not ask.
 - Clients do not carry the number.
 - The stores of a former life that has no number are not set aside.
 - A rehearsal that commits on a live cell's own machines cannot be told from a recovery.
