@@ -35,6 +35,7 @@ func (l *leader) announce(withHistory bool) {
 		view.Voting = 0
 		view.Alarms = append([]string{l.whyRefusing()}, l.keptStores()...)
 	}
+	view.Alarms = append(view.Alarms, l.formerLifeAlarms()...)
 	l.describeCells(view)
 	l.describeRules(view)
 	l.describePace(view)

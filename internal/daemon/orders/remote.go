@@ -8,19 +8,22 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/daemon/warden"
+	"ledgerline/meta"
 )
 
-// A warden answers `deploy` over mutual TLS: one Request and one Answer on each connection, in JSON.
+// A warden answers `deploy` over mutual TLS: one Request and one Answer on each connection, in JSON. lives.go has what it tells other wardens.
 
 // DeployerKind is the kind in the caller's certificate. No deputy may vouch for it, so the caller has the authority's key.
 const DeployerKind = "deployer"
@@ -49,6 +52,8 @@ type Answer struct {
 	Cells  map[string]warden.CellState
 	// TellsOfImport is always set. Without it, the deploy of 0.6.0 adds no cell to an imported cluster.
 	TellsOfImport bool
+	// NewestRules are those of the warden's release. One of 0.7.0 does not say.
+	NewestRules meta.Rules
 }
 
 // server answers for one warden.
@@ -57,12 +62,13 @@ type server struct {
 	// orders are the last that the warden was given.
 	orders atomic.Pointer[Orders]
 	// folder is held while a call reads or writes the machine's folder.
-	folder             sync.Mutex
-	friends, strangers *rate.Limiter
+	folder                      sync.Mutex
+	friends, wardens, strangers *rate.Limiter
 }
 
 func newServer(w *warden.Warden, o *Orders) *server {
 	s := &server{warden: w, friends: rate.NewLimiter(handshakesPerSecond, handshakesPerSecond), strangers: rate.NewLimiter(1, 1)}
+	s.wardens = rate.NewLimiter(handshakesPerSecond, handshakesPerSecond)
 	s.orders.Store(o)
 	return s
 }
@@ -116,16 +122,25 @@ func (s *server) serve(conn net.Conn) {
 	_ = conn.SetDeadline(time.Now().Add(callTime)) // the read meets the same error
 	var request Request
 	err := json.NewDecoder(secure).Decode(&request)
-	if err == nil {
-		_ = json.NewEncoder(secure).Encode(s.answer(&request)) // the caller asks again
+	if err != nil {
+		return
 	}
+	answer := s.tellOfLives()
+	caller, _ := pki.NodeOf(secure.ConnectionState().PeerCertificates[0]) // the handshake has checked it
+	if caller.Kind == DeployerKind {
+		answer = s.answer(&request)
+	}
+	_ = json.NewEncoder(secure).Encode(answer) // the caller asks again
 }
 
 func (s *server) configFor(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	o := s.orders.Load()
 	ration := s.strangers
-	if hello.ServerName == o.Deputy.Trust().Pass() {
+	switch hello.ServerName {
+	case o.Deputy.Trust().Pass():
 		ration = s.friends
+	case wardensPass(o):
+		ration = s.wardens
 	}
 	if !ration.Allow() {
 		return nil, errors.New("too many handshakes")
@@ -136,7 +151,8 @@ func (s *server) configFor(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		return nil, err
 	}
 	return credentials.NodeConfig(cell, func(peer pki.Node) error {
-		if peer.Kind != DeployerKind {
+		asksOfLives := peer.Kind == string(node.Warden) && strings.HasPrefix(hello.ServerName, wardensMark)
+		if peer.Kind != DeployerKind && !asksOfLives {
 			return errors.New("only `deploy` may call a warden")
 		}
 		return nil
@@ -149,7 +165,7 @@ func (s *server) answer(request *Request) *Answer {
 	}
 	s.folder.Lock()
 	defer s.folder.Unlock()
-	answer := &Answer{TellsOfImport: true}
+	answer := &Answer{TellsOfImport: true, NewestRules: meta.NewestRules}
 	present := s.orders.Load()
 	if request.Delivery != nil {
 		err := request.Delivery.accept(present, s.warden)
