@@ -44,6 +44,7 @@ own. It is recorded as it is given, and no mount can read the file.`,
 		cmd.MarkFlagRequired(name)
 	}
 	root.AddCommand(writing(cmd, func(in *invocation) error {
+		request := request // the flags' own must keep no guard of an earlier run
 		sum, err := hex.DecodeString(*digest)
 		if err != nil || len(sum) != len(request.Digest) {
 			return fmt.Errorf("%w: --digest is 64 hexadecimal digits", meta.Invalid)
