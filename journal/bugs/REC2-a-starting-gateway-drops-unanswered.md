@@ -11,5 +11,5 @@ Refusing while the rules are unknown was the other option. It would have left th
 
 **Cost.** Under rules 7, a write with the field takes two rounds. None under newer rules.
 
-**Tests.** `intake.TestAdmitDescribesTheCallThatItAppends` and `gateway.TestUnansweredHoldsAtAGatewayThatHasNotHeardOfTheSwitch`.
+**Tests.** `intake.TestAWriteThatIsAdmittedBeforeTheFirstViewKeepsUnanswered` and `gateway.TestUnansweredHoldsAtAGatewayThatHasNotHeardOfTheSwitch`.
 Every third write of a simulated client now has the field, and the oracle checks that it reaches the leader. One session in sixteen of the lab's load sends it, unless a cell follows rules 7.

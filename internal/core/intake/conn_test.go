@@ -79,3 +79,14 @@ func TestLaterCallsDoNotChangeABundleThatHasBeenSent(t *testing.T) {
 		t.Errorf("the bundles now hold %q", got)
 	}
 }
+
+func TestAWriteThatIsAdmittedBeforeTheFirstViewKeepsUnanswered(t *testing.T) {
+	s := &stalled{env: new(recorder)}
+	s.Intake = New(s.env, 0)
+	write := meta.Request{Op: meta.OpMkdir, Path: "/d", Session: 3, ID: 5, Unanswered: 4}
+	var decoded meta.Call
+	_, err := s.connect(meta.Caller{Name: "ada"}, NewAccount("ada", false, UserQuota)).Admit(nil, write.Append(nil), &decoded)
+	if err != nil || decoded.Unanswered != 4 {
+		t.Errorf("it has become %d (%v)", decoded.Unanswered, err)
+	}
+}
