@@ -138,7 +138,6 @@ func (fs *filesystem) writePages(h *handle, data []byte, offset int64) {
 	}
 	for _, mapper := range mappers {
 		mapper.unreported.Store(true)
-		mapper.watchMappers()
 	}
 	if h.failure != nil {
 		fail(mappers, h.failure)
@@ -148,14 +147,14 @@ func (fs *filesystem) writePages(h *handle, data []byte, offset int64) {
 	var changed bool
 	err := fs.editLocked(h, uint64(offset)+uint64(len(data)), func(_ *node, d *draft) (_ effect, err error) {
 		changed, err = fs.writeChanges(h, d, pages)
+		d.dropsPrivilege = d.dropsPrivilege || slices.ContainsFunc(mappers, (*handle).isUnprivileged)
 		return effect{}, err
 	})
 	switch {
 	case err == nil:
 		n.edits.addWriters(mappers...)
 		for _, mapper := range mappers {
-			mapper.noteShare()
-			mapper.progress.noteMappersFate() // a process that dies waits for its pages
+			mapper.notePages()
 		}
 	case n.draft == nil, hadWritten, changed, errors.Is(err, contents.ErrConflict):
 		fail(mappers, fs.abandon(n, err))
