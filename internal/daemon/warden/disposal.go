@@ -147,8 +147,12 @@ func (sv *supervisor) discard(ctx context.Context, store folder, remove func(con
 	if err == nil || ctx.Err() != nil || disk.IsShortage(err) {
 		return err
 	}
+	unmoved := store.abandon(filepath.Base(sv.folder.target()))
+	if unmoved != nil {
+		return errors.Join(err, unmoved)
+	}
 	sv.log.Error("a part of a store cannot be deleted, and is left behind", "error", err)
-	return errors.Join(store.abandon(filepath.Base(sv.folder.target())), sv.folder.create())
+	return sv.folder.create()
 }
 
 func (sv *supervisor) wait(incarnation uint64, reason string) {
