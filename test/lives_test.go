@@ -4,6 +4,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,13 @@ import (
 	"ledgerline/internal/lab/cell"
 	"ledgerline/meta"
 )
+
+// awaitCheckpointsInEveryStore is for a recovery of a new cell. While only one variant has logged the first checkpoint, that needs --trust.
+func (f *fleet) awaitCheckpointsInEveryStore() {
+	f.await("every executor to hold a checkpoint", func(s cell.Status) bool {
+		return !slices.ContainsFunc(executorsOf(s), func(n cell.Node) bool { return n.Checkpoint < 2 })
+	})
+}
 
 // Two machines of three are given up, and boot again after the recovery. They are a majority of the former life.
 func TestMachinesThatARecoveryReplacedStopWhenTheyMeetOneThatItKept(t *testing.T) {
@@ -26,6 +34,7 @@ func TestMachinesThatARecoveryReplacedStopWhenTheyMeetOneThatItKept(t *testing.T
 	}
 	_, err := f.client.Do(f.patiently(), &meta.Request{Op: meta.OpCreate, Path: "file"})
 	f.must(err)
+	f.awaitCheckpointsInEveryStore()
 	former := f.layout().Cells[0]
 	f.stopWardens()
 	decide := []string{"recover", "--dir", f.path("deployment"), "--accept-loss"}

@@ -440,6 +440,7 @@ func TestAMachineWithAnEmptyDiskStillKnowsOfARecovery(t *testing.T) {
 	}
 	_, err := f.client.Do(f.patiently(), &meta.Request{Op: meta.OpCreate, Path: "file"})
 	f.must(err)
+	f.awaitCheckpointsInEveryStore()
 	decide := []string{"recover", "--dir", f.path("deployment"), "--accept-loss"}
 	for _, name := range []string{"a", "b", "c"} {
 		f.must(f.wardens[name].Process.Signal(syscall.SIGTERM))
