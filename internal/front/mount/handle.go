@@ -41,8 +41,6 @@ type handle struct {
 	keepsUnsettled bool
 	// progress says how far it has got with a deposit. The work lock guards it.
 	progress progress
-	// mappedBy is the process that closerOf last found to have a deposit mapped, or 0.
-	mappedBy atomic.Uint32
 	// place is the link that it was opened by.
 	place place
 
@@ -83,10 +81,8 @@ type handle struct {
 	leastEnd uint64
 	// unreported says that mappings have written since its last close or fsync. It is changed under the work lock.
 	unreported atomic.Bool
-	// mappers are the processes that are likeliest to have made those writes. The work lock guards it.
-	mappers []*watchedProcess
-	// heirs may have inherited a mapping of it. It is zero unless the handle reads and writes.
-	heirs heirs
+	// openTick is when it was opened, by currentTick.
+	openTick uint64
 	// since is the number that its open has among the attempts.
 	since uint64
 	// mayBeClosed says that a close has followed its open, and every call that has changed the file through it.
@@ -107,6 +103,8 @@ type handle struct {
 	besideWriteOnly *bool
 	// thread is the latest to have opened, written or synced it, and so is likely to have a descriptor of it.
 	thread atomic.Uint32
+	// changingUser is the uid that last wrote, truncated or allocated through it. The kernel lets one such call run at a time.
+	changingUser atomic.Uint32
 	polling
 	// failure says why what was written through the handle is lost. The work lock guards it too.
 	failure error
@@ -294,7 +292,10 @@ func (fs *filesystem) open(v *view, caller fuse.Caller, access meta.Access) (*ha
 	h := &handle{node: n, view: v, access: access, user: fs.as(caller, n.inode), opener: caller, place: n.placeFor(caller.Pid)}
 	h.noteOpener(caller)
 	err := fs.openInCell(h)
-	if fs.openCameFirst(h, err) {
+	if err == nil {
+		fs.lookingAgain.take(caller.Pid)
+	}
+	if fs.openCameFirst(h, err) && !fs.shouldLookAgain(h) {
 		n.observeGone()
 	} else if err != nil {
 		return nil, staleIfGone(err)
@@ -339,9 +340,7 @@ func (h *handle) noteOpener(caller fuse.Caller) {
 	} else {
 		h.writingOpener = processOf(caller)
 	}
-	if h.reads() && h.writes() {
-		h.heirs = heirsOf(h.process)
-	}
+	h.openTick = currentTick()
 }
 
 // attach makes a handle one of its node's.
@@ -349,7 +348,7 @@ func (h *handle) attach() {
 	n := h.node
 	n.work.Lock()
 	defer n.work.Unlock()
-	h.progress.openedAt = n.deposit.now()
+	h.noteAttached()
 	n.addHandle(h)
 }
 
@@ -553,7 +552,6 @@ func (fs *filesystem) detach(h *handle) (err error) {
 	n.removeHandle(h)
 	h.view.restIfClosed()
 	h.keepFormer(nil)
-	h.forgetMappers()
 	successor := slices.IndexFunc(n.handles, (*handle).writes)
 	h.noteRelease()
 	fs.dropIfGivenUp(h)
