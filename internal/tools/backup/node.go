@@ -29,6 +29,8 @@ const (
 	overwrittenPart
 	filledPart
 	openedPart
+	duePart
+	standInPart
 )
 
 // Two of the states of a vault's member, of which closed is the last.
@@ -50,6 +52,8 @@ type node struct {
 	member      bool
 	sinceMillis uint64
 	state       byte
+	dueMillis   uint64
+	isStandIn   bool
 
 	isVault bool
 	vault   meta.Vault
@@ -118,6 +122,8 @@ func (n *node) encode() encoder {
 	add(overwrittenPart, n.overwritten != 0, parts.uint(n.overwritten))
 	add(filledPart, n.filled != 0, parts.uint(n.filled))
 	add(openedPart, n.opened != 0, parts.int(n.opened))
+	add(duePart, n.dueMillis != 0, parts.uint(n.dueMillis))
+	add(standInPart, n.isStandIn, parts)
 
 	head := make(encoder, 0, 64+len(parts)).byte(byte(n.Type))
 	head = head.uint(bits, n.Inode, n.Version-n.Inode, uint64(n.Mode), uint64(n.UID), uint64(n.GID), n.Size)
@@ -140,7 +146,7 @@ func decodeNode(value []byte) (n node) {
 	n.Ctime = d.int()
 	n.Mtime = n.Ctime + d.int()
 	n.Atime = n.Ctime + d.int()
-	for bit := uint64(1); bit <= openedPart; bit <<= 1 {
+	for bit := uint64(1); bit <= standInPart; bit <<= 1 {
 		n.decodePart(parts&bit, d)
 	}
 	return n
@@ -201,6 +207,10 @@ func (n *node) decodePart(part uint64, d *decoder) {
 		n.filled = d.uint()
 	case openedPart:
 		n.opened = d.int()
+	case duePart:
+		n.dueMillis = d.uint()
+	case standInPart:
+		n.isStandIn = true
 	}
 }
 
@@ -208,9 +218,10 @@ func (n *node) decodePart(part uint64, d *decoder) {
 func (n *node) inRange() bool {
 	known := n.Type >= meta.TypeFile && n.Type <= meta.TypeBlockDevice && n.state <= closedState && n.anchor.draft <= 1 &&
 		(n.opened == 0 || n.isDirectory()) && max(n.RetainMode, n.DefaultMode, n.vault.Mode) <= meta.Compliance
+	fitting := (n.dueMillis == 0 || n.state == fixedState && !n.isDirectory()) && (!n.isStandIn || n.member && n.Type == meta.TypeFile)
 	bounded := n.Mode <= 0o7777 && n.Size <= math.MaxInt64 && len(n.Locator) <= meta.MaxLocator && len(n.Text) <= meta.MaxPath &&
 		n.links <= meta.MaxLinks && n.smallBytes() <= meta.SmallXattrBytes && n.largeCount <= uint64(meta.MaxXattrs-len(n.SmallXattrs))
-	return n.Inode != 0 && n.Version >= n.Inode && known && bounded && ascends(n.Holds) && ascends(n.smallNames())
+	return n.Inode != 0 && n.Version >= n.Inode && known && fitting && bounded && ascends(n.Holds) && ascends(n.smallNames())
 }
 
 func (n *node) smallNames() (names []string) {

@@ -19,6 +19,9 @@ func (r *request) setAttr() meta.Code {
 	}
 	if r.Set == 0 {
 		subject.state = r.stateByWriter(subject)
+		if r.flag(meta.Abandon) && r.accessByHandle(subject)&meta.Write != 0 {
+			subject.isStandIn = false
+		}
 		r.save(subject)
 		r.replyAttr(subject)
 		return meta.OK
@@ -33,14 +36,14 @@ func (r *request) setAttr() meta.Code {
 	}
 	n := r.withAttributes(subject)
 	r.discardContents(subject, &n)
-	isStandIn := subject.mode == 0 && (subject.size == 0 && subject.digest == meta.Digest{} || r.isVersion7())
-	if n.state == abandoned && (r.given(setsContents) || r.given(meta.SetMode) && isStandIn) {
+	if n.state == abandoned && (r.given(setsContents) || r.given(meta.SetMode) && r.awaitsMode(subject)) {
 		n.state = plain
 	}
 	if n.state == closed && r.given(setsContents) {
 		n.state = plain
 	}
 	n.state = r.stateByWriter(&inode{n, subject.place})
+	n.isStandIn = n.isStandIn && !r.given(setsContents|meta.SetMode)
 	letsMoreIn := n.uid != subject.uid || n.gid != subject.gid || n.mode&^subject.mode&0o077 != 0
 	if n.isDirectory() && letsMoreIn {
 		r.noteOpened(&n)
@@ -50,6 +53,14 @@ func (r *request) setAttr() meta.Code {
 	}
 	r.change(subject, n)
 	return meta.OK
+}
+
+// awaitsMode reports whether a mode finishes a part.
+func (s *state) awaitsMode(part *inode) bool {
+	if s.isBeforeVersion9() {
+		return part.mode == 0 && (part.size == 0 && part.digest == meta.Digest{} || s.isVersion7())
+	}
+	return part.isStandIn
 }
 
 func (s *state) noteOpened(directory *node) {
@@ -69,6 +80,7 @@ func (r *request) reclassified(i *inode) node {
 	n := r.fix(i)
 	if r.given(meta.SetMode) {
 		n.mode = r.Mode
+		n.isStandIn = false
 	}
 	if r.given(meta.SetGID) && r.GID != n.gid {
 		n.gid = r.GID

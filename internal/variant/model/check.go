@@ -199,6 +199,8 @@ func (a *audit) checkNode(i *inode) {
 	a.require(i.holdNumber < a.base && len(i.holds) <= meta.MaxHolds && slices.IsSorted(i.holds), "inode %d has wrong holds", i.number)
 	a.require(i.smallBytes() <= meta.SmallXattrBytes && i.xattrCount() <= meta.MaxXattrs, "inode %d has too many xattrs", i.number)
 	a.require(i.opened == 0 || i.isDirectory() && !a.isVersion7(), "inode %d has the part opened", i.number)
+	a.require(i.due == 0 || i.isMemberFile() && i.state == fixed && !a.isBeforeVersion9(), "inode %d has the part due", i.number)
+	a.require(!i.isStandIn || i.member && i.kind == meta.TypeFile && !a.isBeforeVersion9(), "inode %d has the part stand-in", i.number)
 	a.checkLargeXattrs(&i.node)
 	figures := a.figures[a.accountOfInode(i)]
 	figures.bytes += int64(i.charge())
@@ -232,6 +234,9 @@ func (a *audit) checkMember(i *inode, path string) {
 	t := a.effectiveRetention(i)
 	if i.state != fixed && t.until > a.now {
 		t.until = i.firstEnd() // the last end follows both clocks, and may fall
+	}
+	if a.isKeptByDue(i) {
+		t = i.retention // and so may the due end
 	}
 	if t.mode == meta.Compliance && t.until > a.now {
 		a.locked[path] = lockedFile{i.number, i.size, i.digest, i.locator, i.target, t.until}

@@ -65,6 +65,7 @@ func (r *request) newNode(p place) node {
 		// GNU tar makes such a file to stand in for a symlink, until all else is unpacked.
 		if n.member && r.Mode == 0 && r.Size == 0 && r.Digest == (meta.Digest{}) {
 			n.state = abandoned
+			n.isStandIn = !r.isBeforeVersion9()
 		}
 		if int(r.Prefix) < len(p.name) {
 			n.prefix = uint64(r.Prefix)

@@ -16,7 +16,7 @@ func (r *request) open() meta.Code {
 	writes := r.Access&meta.Write != 0
 	barred := reads && !r.may(readBit, subject) || writes && !r.may(writeBit, subject)
 	switch {
-	case barred && !(r.owns(subject) && r.flag(meta.Created)):
+	case barred && !(r.owns(subject) && r.flag(meta.Created) && !r.isSealed(subject)):
 		return meta.AccessDenied
 	case writes && subject.isDirectory():
 		return meta.IsDirectory
@@ -125,6 +125,7 @@ func (s *state) abandon(file *inode) {
 	isEmpty := file.digest == meta.Digest{} && file.locator == ""
 	if file.kind == meta.TypeFile && isEmpty && file.state != closed {
 		file.state = abandoned
+		file.isStandIn = false
 		s.save(file)
 	}
 }

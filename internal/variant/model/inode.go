@@ -118,6 +118,8 @@ func (r *request) loseLastPlace(i *inode) {
 	orphan.membership = membership{}
 	orphan.vault = vault{}
 	orphan.filled = 0
+	orphan.due = 0
+	orphan.isStandIn = false
 	orphan.account = r.accountOf(i.place)
 	if r.isOpen(i.number) {
 		r.stamp(orphan, r.number)

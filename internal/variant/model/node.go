@@ -27,6 +27,8 @@ type node struct {
 	lastPinned            uint64 // equals firstPinned if its part is absent
 	overwritten, filled   uint64
 	opened                int64
+	due                   uint64
+	isStandIn             bool
 	membership
 	vault
 	anchor
@@ -89,6 +91,8 @@ const (
 	overwrittenPart
 	filledPart
 	openedPart
+	duePart
+	standInPart
 )
 
 func (n *node) isDirectory() bool  { return n.kind == meta.TypeDirectory }
@@ -196,6 +200,8 @@ func (n *node) encode() encoder {
 	parts.addNumber(overwrittenPart, n.overwritten)
 	parts.addNumber(filledPart, n.filled)
 	parts.add(openedPart, n.opened != 0, func(e encoder) encoder { return e.int(n.opened) })
+	parts.addNumber(duePart, n.due)
+	parts.add(standInPart, n.isStandIn, func(e encoder) encoder { return e })
 
 	e := make(encoder, 0, 64).byte(byte(n.kind)).uint(parts.bits).uint(n.number).uint(n.version - n.number)
 	e = e.id(n.mode).id(n.uid).id(n.gid).uint(n.size).times(n)
@@ -271,6 +277,10 @@ func (n *node) decodePart(part uint64, d *decoder) {
 		n.filled = d.uint()
 	case openedPart:
 		n.opened = d.int()
+	case duePart:
+		n.due = d.uint()
+	case standInPart:
+		n.isStandIn = true
 	}
 }
 

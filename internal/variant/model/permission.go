@@ -78,7 +78,7 @@ func (i *inode) isForward() bool {
 // Whoever may run a program needs them too.
 func (r *request) seesContents(i *inode) bool {
 	mayLoad := r.may(readBit, i) || r.may(searchBit, i)
-	return r.Caller.Admin || r.owns(i) || mayLoad || r.accessByHandle(i)&meta.Read != 0
+	return r.Caller.Admin || mayLoad || r.owns(i) && !r.isSealed(i) || r.accessByHandle(i)&meta.Read != 0
 }
 
 func (r *request) seesXattr(name string) bool {

@@ -80,11 +80,15 @@ func (s *state) oldRetention(i *inode) retention {
 
 // retained has the effects of a Retain without Default on other nodes, and returns the inode's own.
 func (r *request) retained(i *inode) node {
+	old := r.oldRetention(i)
 	n := r.fix(i)
 	wanted := retention{r.RetainMode, r.Until}
 	// A caller who was shown the first end must not cut off the last.
-	if r.inForce(r.oldRetention(i)) {
+	if r.inForce(old) {
 		wanted.until = max(wanted.until, n.retention.until)
+	}
+	if extends := r.lasts(old) && r.RetainMode >= old.mode && r.Until >= old.until; !extends {
+		n.due = 0
 	}
 	n.retention = wanted
 	if n.isDraft {

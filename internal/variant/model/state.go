@@ -49,6 +49,9 @@ func (s *state) snapshot() *state {
 	return &state{records: s.records.Copy(), index: s.index.Copy(), rules: s.rules, now: s.now, leaseTime: s.leaseTime}
 }
 
+// isBeforeVersion9 reports whether the differences of version 8 (§19) apply.
+func (s *state) isBeforeVersion9() bool { return s.rules < meta.Rules9 }
+
 // isVersion7 reports whether the differences of version 7 (§19) apply.
 func (s *state) isVersion7() bool { return s.rules == meta.Rules7 }
 

@@ -27,6 +27,7 @@ func (m *Machine) Traits(call *meta.Call) []string {
 	t.add("a directory", i.isDirectory())
 	t.add("a locked file", !i.isDirectory() && !i.member && r.isLocked(i))
 	t.add("a set-ID file that is locked", i.mode&(setuidBit|setgidBit) != 0 && !i.isDirectory() && r.protectedFromChange(i))
+	t.add("a sealed file that its owner may not read", r.isSealed(i) && r.owns(i) && !r.Caller.Admin && !r.may(readBit, i) && !r.may(searchBit, i))
 	t.add("a short reach", reach > 0 && reach <= meta.LightSteps)
 	t.add("a long reach", reach > meta.LightSteps && reach <= meta.MaxSpread)
 	t.add("too wide a reach", reach > meta.MaxSpread)
@@ -61,6 +62,10 @@ func (r *request) depositTraits(i *inode) (t traits) {
 	t.add("a part", i.state == abandoned)
 	t.add("a part that is no regular file", i.state == abandoned && i.kind != meta.TypeFile)
 	t.add("a part of mode 0 with contents", i.state == abandoned && i.mode == 0 && i.size != 0)
+	t.add("a stand-in", i.isStandIn)
+	t.add("an empty part of mode 0 that is no stand-in", i.state == abandoned && i.mode == 0 && i.size == 0 && !i.isStandIn)
+	t.add("a period that only its due keeps", r.isKeptByDue(i))
+	t.add("a fixed deposit with some of its period left", i.due > r.leaseTime)
 	t.add("a frozen part", i.state == abandoned && r.isFrozen(i))
 	t.add("a deposit with a writer", r.hasWriter(i.number))
 	if i.state == fixed || !r.isSettled(i) || i.enclosingVault().vaultMode == 0 {

@@ -109,8 +109,43 @@ func (s *state) lastEnd(file *inode) int64 {
 	return first
 }
 
+// dueEnd is when the vault's period of a fixed file ends, if the cell runs from now on.
+func (s *state) dueEnd(file *inode) int64 { return s.now + millis(int64(file.due-s.leaseTime)) }
+
+// isKeptByDue reports whether a fixed file has some of its period left, though its own retention has ended.
+func (s *state) isKeptByDue(i *inode) bool {
+	return !s.lasts(i.retention) && i.due > s.leaseTime && s.dueEnd(i)-i.retention.until >= millis(meta.EndSlackMillis)
+}
+
+// dueOf is the part due that an inode has once it is fixed.
+func (s *state) dueOf(i *inode) uint64 {
+	v := i.enclosingVault()
+	switch {
+	case !i.isMemberFile() || i.state == fixed || v.vaultMode == 0 || s.isBeforeVersion9():
+		return i.due
+	case !s.isSettled(i):
+		return s.leaseTime + 1000*v.periodSeconds
+	case s.wasFreeAtSwitch(i):
+		return 0
+	}
+	return i.since + uint64(v.termMillis())
+}
+
+// isSealed reports whether a file's mode binds its owner.
+func (s *state) isSealed(i *inode) bool {
+	switch {
+	case i.isDirectory() || s.isBeforeVersion9():
+		return false
+	case i.member:
+		return s.isSettled(i)
+	}
+	return i.hasHold() || i.retention.mode != 0
+}
+
 func (s *state) effectiveRetention(i *inode) retention {
 	switch {
+	case s.isKeptByDue(i):
+		return i.enclosingVault().retentionUntil(s.dueEnd(i))
 	case !i.isMemberFile() || i.state == fixed || !s.isSettled(i):
 		return i.retention
 	case i.firstEnd() > s.now:
@@ -138,6 +173,7 @@ func (s *state) fix(i *inode) node {
 		return n
 	}
 	n.retention = s.dueRetention(i)
+	n.due = s.dueOf(i)
 	n.state = fixed
 	for d := i.directory; d.member; d = d.directory {
 		above := s.current(d)

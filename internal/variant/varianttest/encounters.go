@@ -35,7 +35,18 @@ var encountersOf = map[meta.Rules]encounters{
 		"a long reach":                   {"Hold OK", "Retain OK", "Unhold OK"},
 		"too wide a reach":               {"Hold OK", "Retain OK", "Unhold OK"},
 	},
+	// Here rules 9 would.
+	meta.Rules8: {
+		"an empty part of mode 0 that is no stand-in": {"SetAttr OK"},
+		"a settled deposit":                           {"Hold OK", "Retain OK", "SetAttr+Override OK"},
+	},
 	meta.Rules9: {
+		"a stand-in": {"SetAttr OK", "SetAttr+Abandon OK", "Close OK"},
+		"an empty part of mode 0 that is no stand-in":  {"SetAttr OK"},
+		"a period that only its due keeps":             {"Stat OK", "Unlink RETAINED", "Retain OK", "Retain RETAINED", "Retain+Override OK"},
+		"a fixed deposit with some of its period left": {"Retain OK", "Retain+Override OK", "SetAttr+Override OK"},
+		"a sealed file that its owner may not read":    {"Stat OK", "Open+Created ACCESS_DENIED"},
+
 		anything: {
 			"Create+Abandon OK", "Mknod+Abandon OK", "Symlink+Abandon OK", "Mkdir+Abandon OK", "Create+NoSymlinks LOOP", "Rename+NoSymlinks LOOP",
 			"Rename+Whole VERSION_MISMATCH", "Rename+Whole NOT_PERMITTED", "Rename+AndRetain NOT_PERMITTED", "Rename+AndHold NOT_PERMITTED",

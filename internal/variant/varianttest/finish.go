@@ -7,13 +7,13 @@ import (
 	"ledgerline/meta"
 )
 
-// These stories reach what rules 8 added. They are told under rules 7 too, without the flags that it lacks, since it must go on ignoring the others.
+// These stories reach what rules 8 and 9 added. They are told under rules 7 too, without the flags that it lacks, since it must go on ignoring the others.
 
 var depositProfile = profile{
 	name:    "deposits",
 	weights: map[meta.Op]int{meta.OpHold: 0, meta.OpRetain: 2, meta.OpMakeVault: 0},
 	setUp:   func(g *generator) { g.mkdirs("a", "b") },
-	stories: []func(*generator){wholeDeposit, wholeDeposit, namedDeposit, namedDeposit, namedDeposit, reclassified, openedDirectory},
+	stories: []func(*generator){wholeDeposit, wholeDeposit, namedDeposit, namedDeposit, namedDeposit, reclassified, openedDirectory, standIn},
 
 	storyEvery: 8, longestRound: 10, breadth: 30, anchorEvery: 2, oddNameEvery: 50,
 }
@@ -58,7 +58,7 @@ func (g *generator) rememberDeposit(file, directory uint64) {
 func (g *generator) settlingDeposits() {
 	for range 6 {
 		directory := g.anyVault()
-		made := g.as(alice, meta.Request{Op: meta.OpCreate, At: directory, Path: g.freshName(), Mode: pick[uint32](g, 0o644, 0o6755), Size: 1})
+		made := g.as(alice, meta.Request{Op: meta.OpCreate, At: directory, Path: g.freshName(), Mode: pick[uint32](g, 0o644, 0o6755, 0o200), Size: 1, Digest: meta.Digest{1}, Value: "there"})
 		g.rememberDeposit(made.Attr.Inode, directory)
 	}
 }
@@ -160,28 +160,63 @@ func (g *generator) revisitDeposits() {
 		request.At, request.Path = way[len(way)-1].Directory, way[len(way)-1].Name
 		request.Flags |= pick(g, 0, 0, meta.Override)
 		g.as(root, request)
+		if g.oneIn(3) {
+			g.readAsOwner(request.At, request.Path)
+		}
+	}
+}
+
+// readAsOwner has alice ask for the contents of a file that she may have made, in each way that exempts an owner.
+func (g *generator) readAsOwner(directory uint64, name string) {
+	g.as(alice, meta.Request{Op: meta.OpStat, At: directory, Path: name})
+	if g.oneIn(4) {
+		g.as(alice, meta.Request{Op: meta.OpList, At: directory, Limit: 20})
+		c := g.newClient(alice)
+		g.in(c, meta.Request{Op: meta.OpOpen, At: directory, Path: name, Access: meta.Read, Flags: meta.Created})
+		g.in(c, meta.Request{Op: meta.OpCloseSession})
+	}
+}
+
+// standIn makes an empty file, perhaps with no mode, and gives it modes after its writer has closed it, given it up or gone.
+func standIn(g *generator) {
+	c := g.newClient(alice)
+	directory, name := g.anyVault(), g.freshName()
+	made := g.in(c, meta.Request{
+		Op: meta.OpCreate, At: directory, Path: name, Mode: pick[uint32](g, 0, 0, 0o644), Flags: meta.AndOpen | pick(g, 0, meta.Abandon), Access: meta.Write,
+	})
+	g.rememberDeposit(made.Attr.Inode, directory)
+	for range g.IntN(3) {
+		g.in(c, meta.Request{
+			Op: pick(g, meta.OpSetAttr, meta.OpSetAttr, meta.OpClose), Handle: made.Handle,
+			Flags: g.known(pick(g, 0, meta.Abandon, meta.Whole)), Set: pick(g, 0, 0, meta.SetMtimeNow),
+		})
+	}
+	g.in(c, meta.Request{Op: meta.OpCloseSession})
+	for range g.IntN(3) {
+		g.as(alice, meta.Request{Op: meta.OpSetAttr, At: directory, Path: name, Set: meta.SetMode, Mode: pick[uint32](g, 0, 0, 0o644)})
 	}
 }
 
 func (g *generator) reclassification() meta.Request {
 	return meta.Request{
-		Op: meta.OpSetAttr, Flags: meta.Override, GID: pick[uint32](g, 10, 20), Mode: pick[uint32](g, 0o640, 0o666, 0o4755, 0o2755, 0o6777),
+		Op: meta.OpSetAttr, Flags: meta.Override, GID: pick[uint32](g, 10, 20), Mode: pick[uint32](g, 0, 0o640, 0o666, 0o4755, 0o2755, 0o6777),
 		Set: pick(g, meta.SetMode, meta.SetGID, meta.SetMode|meta.SetGID) | pick(g, 0, 0, 0, 0, meta.SetUID, meta.SetMtimeNow),
 	}
 }
 
 // reclassified changes the mode and the group of a locked file outside the vaults.
 func reclassified(g *generator) {
-	file := meta.Request{At: g.anyDirectory(), Path: g.freshName(), Mode: pick[uint32](g, 0o644, 0o4755, 0o2745, 0o6777), Name: "b", Value: "there"}
+	file := meta.Request{At: g.anyDirectory(), Path: g.freshName(), Mode: pick[uint32](g, 0o644, 0o4755, 0o2745, 0o6777, 0o200), Name: "b", Value: "there"}
 	file.RetainMode, file.Until = pick(g, meta.Governance, meta.Compliance), g.rig.next.WallTime+1
 	file.Op = pick(g, meta.OpCreate, meta.OpCreate, meta.OpCreate, meta.OpSymlink, meta.OpMkdir)
 	g.as(alice, file)
 	file.Op = pick(g, meta.OpHold, meta.OpRetain)
-	g.as(root, file)
+	g.as(pick(g, root, root, root, alice), file)
 	for range 4 {
 		request := g.reclassification()
 		request.At, request.Path = file.At, file.Path
 		g.as(pick(g, root, root, root, super), request)
+		g.readAsOwner(file.At, file.Path)
 	}
 	file.Op = meta.OpUnhold
 	g.as(root, file)
