@@ -27,7 +27,7 @@ const BareProtocol = "ledgerline/2"
 const SpareMark = "ledgerline/spare"
 
 // OpensMark is offered in the same way by a client that knows meta.WithheldLocator. While a cell records opens,
-// its gateways refuse a user's client that lacks it, as those of release 0.6.0 do.
+// its gateways refuse a user's client that lacks it, as those of 0.7.0 and earlier do.
 const OpensMark = "ledgerline/opens"
 
 // BareHeaderBytes is the length of a bare frame's header.

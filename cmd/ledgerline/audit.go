@@ -32,14 +32,14 @@ func startAuditCommand() *cobra.Command {
 
 An archiver locks the events away in the compliance vault ` + audit.Top + `/log. "ledgerline up" runs one, and a
 deployment needs "ledgerline audit archiver". Without one a cell refuses users' writes once it holds --limit pages.
-While opens are recorded, users' clients of release 0.6.0 are refused.
+While opens are recorded, users' clients of 0.7.0 and earlier are refused.
 Run it again to change --limit or --no-opens, and it keeps the other. --no-opens=false records opens again.`,
 		Args:              cobra.NoArgs,
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	keep := cmd.Flags().String("keep", "10y", "the `PERIOD` for which nobody can remove events; the first start sets it for good")
 	limit := cmd.Flags().Uint64("limit", audit.DefaultLimit, "the `PAGES`, of up to 8 KiB, that a cell may hold unarchived")
-	// This gains two writes for each file that `get` reads, and keeps users' clients of 0.6.0 working. It is off because the log
+	// This gains two writes for each file that `get` reads, and keeps users' clients of 0.7.0 working. It is off because the log
 	// then cannot say who read a record. Turn it on until those clients are upgraded (journal/the-audit-log.md).
 	noOpens := cmd.Flags().Bool("no-opens", false, "record changes only")
 	openStore := storeFlag(cmd)
@@ -66,7 +66,7 @@ Run it again to change --limit or --no-opens, and it keeps the other. --no-opens
 			settings.Mode = meta.AuditOpens
 		}
 		if settings.Mode == meta.AuditOpens {
-			fmt.Fprintln(cmd.ErrOrStderr(), "note: while opens are recorded, users' clients of release 0.6.0 are refused; --no-opens lets them work")
+			fmt.Fprintln(cmd.ErrOrStderr(), "note: while opens are recorded, users' clients of 0.7.0 and earlier are refused; --no-opens lets them work")
 		}
 		vault, err := audit.Start(in.ctx, in.Client, in.session, settings)
 		if err != nil {

@@ -17,7 +17,7 @@ const (
 	auditModePatience = 250 * time.Millisecond
 )
 
-var errOpensNothing = errors.New("this cell's audit log records who opens a file, which needs a client of a newer release than 0.6.0")
+var errOpensNothing = errors.New("this cell's audit log records who opens a file, which needs a client of a newer release than 0.7.0")
 
 // auditMode is what the cell last said of its log.
 type auditMode struct {
