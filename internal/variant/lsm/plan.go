@@ -218,7 +218,7 @@ func (m *machine) PrepareReads(calls []meta.Call) (variant.Plan, error) {
 		p.approach(calls, i)
 		g := p.guesses[i]
 		g.tx.Guess(p.pin, source)
-		// The view's times are not known yet, and a read that looks at them is run again. Only such a read differs between the rules (§19).
+		// The view's times and rules are not known yet, and a read that looks at them is run again.
 		return g.read(rules.Clock{Rules: meta.NewestRules}, &calls[i])
 	})
 }

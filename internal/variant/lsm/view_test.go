@@ -91,3 +91,21 @@ func TestAViewKeepsAnOrphansHolders(t *testing.T) {
 	b.expectRead(held, call, meta.OK)
 	b.expectRead(unheld, call, meta.NotFound)
 }
+
+func TestAFileIsSealedByTheRulesOfItsView(t *testing.T) {
+	const owner = 1
+	b := newBench(t)
+	before, _ := b.viewAfter(meta.Rules8,
+		meta.Request{Op: meta.OpCreate, Path: "/file", Size: 1, Digest: meta.Digest{1}},
+		meta.Request{Op: meta.OpSetAttr, Path: "/file", Set: meta.SetUID, UID: owner},
+		meta.Request{Op: meta.OpHold, Path: "/file", Name: "case"},
+	)
+	after, _ := b.viewAfter(meta.Rules9)
+	call := meta.Call{Caller: meta.Caller{User: meta.User{UID: owner}}, Request: meta.Request{Op: meta.OpStat, Path: "/file"}}
+	for view, want := range map[variant.View]meta.Digest{before: {1}, after: meta.HiddenDigest} {
+		got := b.read(view, call).Attr.Digest
+		if got != want {
+			t.Errorf("digest %x, want %x", got, want)
+		}
+	}
+}

@@ -32,6 +32,8 @@ const (
 	HasOverwritten
 	HasFilled
 	HasOpened
+	HasDue
+	HasStandIn
 )
 
 // Access is what decides who may use an inode.
@@ -100,8 +102,10 @@ type Node struct {
 	IsMember bool
 	State    MemberState
 	IsVault  bool
-	Since    uint64
-	Vault    Vault
+	// IsStandIn marks a file that is still as tar makes one where a symlink is to be.
+	IsStandIn bool
+	Since     uint64
+	Vault     Vault
 
 	// These four are the part that §2 calls the anchor.
 	GovernanceSecond, ComplianceSecond, FirstPinned uint64
@@ -114,6 +118,8 @@ type Node struct {
 	Filled uint64
 	// Opened is the wall time at which a directory may last have let more users in.
 	Opened int64
+	// Due is the lease time at which the vault's period of a fixed file ends.
+	Due uint64
 }
 
 // SecondFor returns the field that says until when a directory is anchored in a mode other than 0.
@@ -278,6 +284,10 @@ func (n *Node) parsePart(part Parts, in *Reader) {
 		n.Filled = in.Uint()
 	case HasOpened:
 		n.Opened = in.Int()
+	case HasDue:
+		n.Due = in.Uint()
+	case HasStandIn:
+		n.IsStandIn = true
 	}
 }
 
@@ -317,7 +327,9 @@ func (n *Node) parts() Parts {
 		HasLastPinned.when(n.LastPinned != n.FirstPinned) |
 		HasOverwritten.when(n.Overwritten != 0) |
 		HasFilled.when(n.Filled != 0) |
-		HasOpened.when(n.Opened != 0)
+		HasOpened.when(n.Opened != 0) |
+		HasDue.when(n.Due != 0) |
+		HasStandIn.when(n.IsStandIn)
 }
 
 // Encode returns the node as a new value.
@@ -379,6 +391,10 @@ func (n *Node) appendPart(part Parts, out Writer) Writer {
 		return out.Uint(n.Filled)
 	case HasOpened:
 		return out.Int(n.Opened)
+	case HasDue:
+		return out.Uint(n.Due)
+	case HasStandIn:
+		return out
 	}
 	return out.Uint(n.Account)
 }

@@ -20,8 +20,10 @@ func (r *request) setAttr() {
 	}
 	if r.Set == 0 {
 		declared := r.declaredState(subject)
-		if declared != subject.State {
+		givesUpStandIn := subject.IsStandIn && r.has(meta.Abandon) && subject.handle&meta.Write != 0
+		if declared != subject.State || givesUpStandIn {
 			subject.State = declared
+			subject.IsStandIn = subject.IsStandIn && !givesUpStandIn
 			r.putNode(subject)
 		}
 		r.replyAttr(subject)
@@ -63,6 +65,9 @@ func (r *request) setAttr() {
 	if subject.IsPart() && (r.gives(resizing) || r.gives(meta.SetMode) && r.isPlaceholder(&subject.Node)) {
 		subject.State = layout.Plain
 	}
+	if r.gives(resizing | meta.SetMode) {
+		subject.IsStandIn = false
+	}
 	if reclassifies {
 		r.reclassify(subject)
 	} else {
@@ -77,6 +82,9 @@ func (r *request) setAttr() {
 
 // isPlaceholder reports whether a part is taken for what tar puts where a symlink is to be, and not for an unfinished deposit.
 func (r *request) isPlaceholder(part *layout.Node) bool {
+	if r.hasRules9() {
+		return part.IsStandIn
+	}
 	return part.Mode == 0 && (!r.hasRules8() || part.Size == 0 && len(part.Digest) == 0)
 }
 

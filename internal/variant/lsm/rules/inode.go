@@ -254,6 +254,8 @@ func (r *request) removeEntry(i *inode) {
 	orphan.IsMember = false
 	orphan.IsVault = false
 	orphan.Filled = 0
+	orphan.Due = 0
+	orphan.IsStandIn = false
 	orphan.Account = r.charge.Account
 	r.stamp(&orphan)
 	r.Insert(layout.Orphans.Of(i.Inode), orphan.Encode())

@@ -139,6 +139,7 @@ func (p *purge) abandon(file *layout.Node) {
 	lacksContents := len(file.Digest) == 0 && len(file.Locator) == 0
 	if file.Type == meta.TypeFile && file.State != layout.Closed && lacksContents {
 		file.State = layout.Abandoned
+		file.IsStandIn = false
 	}
 }
 

@@ -140,7 +140,9 @@ func (r *request) omitsLocators() bool {
 // shownContents returns an inode's digest and locator as the caller may see them (§6).
 func (r *request) shownContents(i *inode) (digest, locator []byte) {
 	switch {
-	case r.Caller.Admin || i.handle&meta.Read != 0 || r.userSeesContents(i.Access):
+	case len(i.Digest) == 0 && len(i.Locator) == 0:
+		return nil, nil
+	case r.Caller.Admin || i.handle&meta.Read != 0 || r.modeShowsContents(i.Access) || r.owns(i.Access) && !r.isSealed(i):
 		return i.Digest, i.Locator
 	case len(i.Digest) != 0:
 		return meta.HiddenDigest[:], nil
@@ -148,15 +150,20 @@ func (r *request) shownContents(i *inode) (digest, locator []byte) {
 	return nil, nil
 }
 
-func (r *request) userSeesContents(access layout.Access) bool {
-	return r.owns(access) || r.may(toRead, access) || r.may(toSearch, access)
+func (r *request) modeShowsContents(access layout.Access) bool {
+	return r.may(toRead, access) || r.may(toSearch, access)
+}
+
+// seesPlainContents need not ask whether the file is sealed, since a plain one is in no vault and has no lock.
+func (r *request) seesPlainContents(access layout.Access) bool {
+	return r.owns(access) || r.modeShowsContents(access)
 }
 
 // replyPlainEntry is replyEntry for the files that make up nearly all of a listing, at a fraction of its cost. It leaves any other entry alone.
 func (r *request) replyPlainEntry(directory uint64, name string, entry []byte) (isPlain bool) {
 	var file layout.PlainFile
 	isPlain = !r.has(meta.WithXattrs|meta.NoLocator) && file.Cut(entry)
-	if !isPlain || !r.Caller.Admin && !r.userSeesContents((&layout.Reader{Rest: file.Access()}).Access()) {
+	if !isPlain || !r.Caller.Admin && !r.seesPlainContents((&layout.Reader{Rest: file.Access()}).Access()) {
 		return false
 	}
 	out := r.reply.Byte(entryTag).String(name).Raw(file.Inode()).Byte(0)

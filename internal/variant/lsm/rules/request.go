@@ -29,12 +29,15 @@ func ClockOf(round *variant.Round) Clock { return Clock{round.WallTime, round.Le
 // hasRules8 is false where §19 says how version 7 differs.
 func (c Clock) hasRules8() bool { return c.Rules >= meta.Rules8 }
 
+// hasRules9 is false where §19 says how version 8 differs.
+func (c Clock) hasRules9() bool { return c.Rules >= meta.Rules9 }
+
 // Outcome is the result of one run of a call, beside the effects in its transaction.
 type Outcome struct {
 	Reply []byte
 	// Numbered says that a write's number is in its reply or its records, so that they hold for that base only.
 	Numbered bool
-	// Timed says that the reply depends on the lease time, as it does if it asks whether a file has settled. No read depends on the clock otherwise.
+	// Timed says that the reply depends on the times or the rules, as it does if it asks whether a file has settled, is due or is sealed. No read depends on the clock otherwise.
 	Timed bool
 }
 

@@ -63,6 +63,15 @@ func (r *request) isFrozen(file *inode) bool {
 	return r.isSettled(file) || !isEmpty && file.way.hasHoldAfter(max(file.Inode, file.Filled))
 }
 
+// isSealed reports whether an inode's mode binds its owner (§11).
+func (r *request) isSealed(i *inode) bool {
+	if i.IsDirectory() || !i.IsMember && i.Holds.Count == 0 && i.Retention.Mode == 0 {
+		return false
+	}
+	r.timed = true
+	return r.hasRules9() && (!i.IsMember || r.isSettled(i))
+}
+
 // retentionFrom returns the retention that a vault gives from a wall time on.
 func retentionFrom(start int64, terms layout.Vault) layout.Retention {
 	if terms.Mode == 0 {
@@ -71,16 +80,31 @@ func retentionFrom(start int64, terms layout.Vault) layout.Retention {
 	return layout.Retention{Mode: terms.Mode, Until: plusSeconds(start, terms.PeriodSeconds)}
 }
 
+const millisecond = int64(time.Millisecond)
+
+// periodMillis returns a vault's period in the unit of lease time.
+func periodMillis(terms layout.Vault) uint64 { return 1000 * terms.PeriodSeconds }
+
+// prolonged returns the wall time at which a lease time will come, and whether an outage has put that far enough beyond an end to replace it.
+func (c Clock) prolonged(end int64, due uint64) (until int64, wasShortened bool) {
+	remainderMillis := int64(due - c.LeaseTime)
+	until = c.Now + remainderMillis*millisecond
+	return until, remainderMillis > 0 && until-end >= meta.EndSlackMillis*millisecond
+}
+
+// firstEnd returns the retention of a settled file that is not fixed, by wall time alone.
+func firstEnd(file *inode, terms layout.Vault) layout.Retention {
+	return retentionFrom(file.Ctime+int64(terms.SettleMillis)*millisecond, terms)
+}
+
 // ends returns the retention of a settled file that is not fixed, until its first end and until its last (§11).
 func (r *request) ends(file *inode) (first, last layout.Retention) {
-	const millisecond = int64(time.Millisecond)
 	_, terms := file.way.vault()
-	first = retentionFrom(file.Ctime+int64(terms.SettleMillis)*millisecond, terms)
-	remainderMillis := int64(file.Since + terms.SettleMillis + 1000*terms.PeriodSeconds - r.LeaseTime)
-	last = layout.Retention{Mode: terms.Mode, Until: r.Now + remainderMillis*millisecond}
-	wasShortened := terms.Mode != 0 && remainderMillis > 0 && last.Until-first.Until >= meta.EndSlackMillis*millisecond
-	if r.hasRules8() && wasShortened && !r.wasFreeAtSwitch(first.Until, file.Since+terms.SettleMillis) {
-		return first, last
+	first = firstEnd(file, terms)
+	settlesAt := file.Since + terms.SettleMillis
+	until, wasShortened := r.prolonged(first.Until, settlesAt+periodMillis(terms))
+	if r.hasRules8() && terms.Mode != 0 && wasShortened && !r.wasFreeAtSwitch(first.Until, settlesAt) {
+		return first, layout.Retention{Mode: terms.Mode, Until: until}
 	}
 	return first, first
 }
@@ -92,6 +116,9 @@ func (r *request) wasFreeAtSwitch(firstEnd int64, settlesAt uint64) bool {
 }
 
 func (r *request) effectiveRetention(i *inode) layout.Retention {
+	if i.Due != 0 {
+		return r.fixedRetention(i)
+	}
 	if !i.isUnfixedDeposit() || !r.isSettled(i) {
 		return i.Retention
 	}
@@ -100,6 +127,32 @@ func (r *request) effectiveRetention(i *inode) layout.Retention {
 		return first
 	}
 	return last
+}
+
+// fixedRetention returns the effective retention of a file that has the part due.
+func (r *request) fixedRetention(file *inode) layout.Retention {
+	r.timed = true
+	until, wasShortened := r.prolonged(file.Retention.Until, file.Due)
+	if r.lasts(file.Retention) || !wasShortened {
+		return file.Retention
+	}
+	_, terms := file.way.vault()
+	return layout.Retention{Mode: terms.Mode, Until: until}
+}
+
+// dueOf returns the part due that a deposit gets when it is fixed.
+func (r *request) dueOf(file *inode) uint64 {
+	_, terms := file.way.vault()
+	settlesAt := file.Since + terms.SettleMillis
+	switch {
+	case terms.Mode == 0:
+		return 0
+	case !r.isSettled(file):
+		return r.LeaseTime + periodMillis(terms)
+	case r.wasFreeAtSwitch(firstEnd(file, terms).Until, settlesAt):
+		return 0
+	}
+	return settlesAt + periodMillis(terms)
 }
 
 // dueRetention returns the retention that an inode would have in its node once it was fixed.
@@ -174,6 +227,9 @@ func (r *request) fix(i *inode) {
 	if !i.IsMember {
 		return
 	}
+	if r.hasRules9() && i.isUnfixedDeposit() {
+		i.Due = r.dueOf(i)
+	}
 	i.Retention = r.dueRetention(i)
 	i.State = layout.Fixed
 	// Above a fixed member all are fixed.
@@ -220,21 +276,29 @@ func (r *request) setRetention(subject *inode) {
 func (r *request) refuseRetention(i *inode) {
 	old := r.oldRetention(i)
 	_, terms := i.way.vault()
-	r.refuse(meta.Retained, r.isInForce(old) && (r.RetainMode < old.Mode || r.Until < old.Until))
+	r.refuse(meta.Retained, r.isInForce(old) && r.weakens(old))
 	r.refuse(meta.Invalid, r.RetainMode != 0 && r.Until <= r.Now)
 	r.refuse(meta.NotPermitted, !r.isOperator() && r.Until > plusSeconds(r.Now, r.Settings().LongestTerm+terms.PeriodSeconds))
 }
 
+// weakens reports whether the request asks for a lower mode or an earlier end than a retention has.
+func (r *request) weakens(old layout.Retention) bool {
+	return r.RetainMode < old.Mode || r.Until < old.Until
+}
+
 // giveRetention gives an inode the request's retention, and anchors its own way. The caller puts the node.
 func (r *request) giveRetention(i *inode) {
-	wasInForce := r.isInForce(r.oldRetention(i))
+	old := r.oldRetention(i)
 	r.fix(i)
 	until := r.Until
-	if wasInForce {
+	if r.isInForce(old) {
 		// A deposit's last end may be later than the one that its attributes showed.
 		until = max(until, i.Retention.Until)
 	}
 	i.Retention = layout.Retention{Mode: r.RetainMode, Until: until}
+	if !r.lasts(old) || r.weakens(old) {
+		i.Due = 0
+	}
 	if i.IsDraft {
 		endDefault(&i.Node)
 	}

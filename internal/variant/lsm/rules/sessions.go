@@ -64,7 +64,7 @@ func (r *request) open() {
 	reads := r.Access&meta.Read != 0
 	writes := r.Access&meta.Write != 0
 	barred := reads && !r.may(toRead, subject.Access) || writes && !r.may(toWrite, subject.Access)
-	r.refuse(meta.AccessDenied, barred && !(r.has(meta.Created) && r.owns(subject.Access)))
+	r.refuse(meta.AccessDenied, barred && !(r.has(meta.Created) && r.owns(subject.Access) && !r.isSealed(subject)))
 	r.refuse(meta.IsDirectory, writes && subject.IsDirectory())
 	r.refuse(meta.Retained, writes && r.isProtectedFromChange(subject))
 	if r.hasRules8() && writes && subject.IsMember {

@@ -101,6 +101,7 @@ func (r *request) inherit(node *layout.Node, w way) {
 		node.Since = r.LeaseTime
 		if r.makesPlaceholder() || r.hasRules8() && r.has(meta.Abandon) && !node.IsDirectory() {
 			node.State = layout.Abandoned
+			node.IsStandIn = r.hasRules9() && r.makesPlaceholder()
 		}
 	}
 }
