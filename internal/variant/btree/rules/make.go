@@ -111,6 +111,7 @@ func (create) run(t *task) meta.Code {
 	if b.child.isMember && t.Mode == 0 && t.Size == 0 && b.child.digest == nil {
 		// Unlike at a closing (§9), the locator does not count here (§8).
 		b.child.state = abandoned
+		b.child.isStandIn = t.isSince9()
 	}
 	if int(t.Prefix) < len(b.name) {
 		b.child.prefix = uint64(t.Prefix)

@@ -29,6 +29,8 @@ const (
 	partOverwritten
 	partFilled
 	partOpened
+	partDue
+	partStandIn
 
 	// plainParts lead to no other record, and protect nothing.
 	plainParts = partDigest | partLocator | partSmallXattrs | partPrefix | partOverwritten
@@ -60,8 +62,8 @@ type node struct {
 	device, pins, account  uint64
 	membership
 	retention     retention
-	defaultMode   meta.RetainMode
 	defaultPeriod uint64
+	defaultMode   meta.RetainMode
 	isVault       bool
 	vault         vaultTerms
 	anchor
@@ -98,7 +100,11 @@ const (
 type membership struct {
 	isMember bool
 	state    memberState
-	since    uint64
+	// isStandIn says that the file is still as GNU tar makes one in place of a symlink (§8).
+	isStandIn bool
+	since     uint64
+	// due is the lease time at which the vault's period of a fixed file ends (§11).
+	due uint64
 }
 
 type retention struct {
@@ -297,6 +303,10 @@ func (n *node) decodePart(part uint64, d *decoder) {
 		n.filled = d.uint()
 	case partOpened:
 		n.opened = d.int()
+	case partDue:
+		n.due = d.uint()
+	case partStandIn:
+		n.isStandIn = true
 	default:
 		panic(inconsistent("inode %d has the unknown part %#x", n.number, part))
 	}
@@ -330,7 +340,9 @@ func (n *node) parts() uint64 {
 		bit(partLastPinned, n.lastPinned != n.firstPinned) |
 		bit(partOverwritten, n.overwritten != 0) |
 		bit(partFilled, n.filled != 0) |
-		bit(partOpened, n.opened != 0)
+		bit(partOpened, n.opened != 0) |
+		bit(partDue, n.due != 0) |
+		bit(partStandIn, n.isStandIn)
 }
 
 func (n *node) hasDefault() bool { return n.defaultMode != 0 || n.defaultPeriod != 0 }
@@ -397,6 +409,10 @@ func (e encoder) part(part uint64, n *node) encoder {
 		return e.uint(n.filled)
 	case partOpened:
 		return e.int(n.opened)
+	case partDue:
+		return e.uint(n.due)
+	case partStandIn:
+		return e
 	}
 	return e.uint(n.account)
 }

@@ -129,7 +129,9 @@ func (t *task) listPlainFile(directory uint64, name, value []byte) (isPlain bool
 	contents := pass(3)
 	if !t.Caller.Admin {
 		d := decoder{value[owners:]}
-		if !t.maySeeContents(&ownership{d.id(), d.id(), d.id()}) {
+		o := ownership{d.id(), d.id(), d.id()}
+		// No plain file is sealed.
+		if !t.owns(&o) && !t.maySeeContents(&o) {
 			return false
 		}
 	}
@@ -172,8 +174,9 @@ func (e encoder) short(src []byte, from, to int) encoder {
 	return e[:len(e)+to-from]
 }
 
+// maySeeContents leaves out the owner's privilege, which ends when a file is sealed.
 func (t *task) maySeeContents(o *ownership) bool {
-	return t.Caller.Admin || t.owns(o) || t.may(o, mayRead) || t.may(o, maySearch)
+	return t.Caller.Admin || t.may(o, mayRead) || t.may(o, maySearch)
 }
 
 func (t *task) omitsLocators() bool {
@@ -183,7 +186,7 @@ func (t *task) omitsLocators() bool {
 // shownContents returns an inode's digest and locator as the caller may see them (§6).
 func (t *task) shownContents(i *inode, isSubject bool) (digest, locator []byte) {
 	switch {
-	case t.maySeeContents(&i.ownership):
+	case t.maySeeContents(&i.ownership) || t.owns(&i.ownership) && !t.isSealed(i):
 		return i.digest, i.locator
 	case isSubject && t.cameByHandle(meta.Read):
 		return i.digest, i.locator

@@ -44,6 +44,9 @@ func (v vaultTerms) from(start int64) retention {
 	return retention{v.mode, start + seconds(v.periodSeconds)}
 }
 
+// dueFrom returns the lease time at which a period ends, given that at which it begins.
+func (v vaultTerms) dueFrom(start uint64) uint64 { return start + 1000*v.periodSeconds }
+
 // isLooseFile says that an inode is a file in a vault, and is not fixed.
 func (n *node) isLooseFile() bool { return n.isMember && !n.isDirectory() && n.state != fixed }
 
@@ -57,7 +60,21 @@ func (t *task) isSettled(file *inode) bool {
 
 func (t *task) hasWriter(i *inode) bool { return t.opened(i.number).writers > 0 }
 
+// isSealed says that a file's mode binds its owner like anyone else.
+func (t *task) isSealed(i *inode) bool {
+	switch {
+	case !t.isSince9() || i.isDirectory():
+		return false
+	case i.isMember:
+		return t.isSettled(i)
+	}
+	return i.holds.count > 0 || i.retention.mode != 0
+}
+
 func (t *task) effectiveRetention(i *inode) retention {
+	if i.due != 0 && !t.lasts(i.retention) {
+		return t.prolonged(i.retention, i.terms().mode, i.due)
+	}
 	if !i.isLooseFile() || !t.isSettled(i) {
 		return i.retention
 	}
@@ -77,14 +94,28 @@ func (i *inode) firstEnd() retention {
 // lastEnd is firstEnd, prolonged by as much as an outage may have used up before the file settled.
 func (t *task) lastEnd(file *inode) retention {
 	first := file.firstEnd()
-	terms := file.terms()
-	remainder := int64(file.since + terms.settleMillis + 1000*terms.periodSeconds - t.leaseTime)
-	last := t.now + millis(remainder)
-	isLater := first.mode != 0 && remainder > 0 && last-first.until >= millis(meta.EndSlackMillis)
-	if isLater && t.isSince8() && !t.wasFreeAtSwitch(file) {
-		return retention{first.mode, last}
+	last := t.prolonged(first, first.mode, file.settledDue())
+	if last != first && t.isSince8() && !t.wasFreeAtSwitch(file) {
+		return last
 	}
 	return first
+}
+
+// settledDue returns the lease time at which the period of a settled file that is not fixed ends.
+func (i *inode) settledDue() uint64 {
+	terms := i.terms()
+	return terms.dueFrom(i.since + terms.settleMillis)
+}
+
+// prolonged returns a vault's mode until a lease time, if that is yet to come and well past the end of a retention.
+// Otherwise it returns the retention.
+func (t *task) prolonged(r retention, mode meta.RetainMode, due uint64) retention {
+	remainder := int64(due - t.leaseTime)
+	end := t.now + millis(remainder)
+	if mode != 0 && remainder > 0 && end-r.until >= millis(meta.EndSlackMillis) {
+		return retention{mode, end}
+	}
+	return r
 }
 
 // wasFreeAtSwitch says that a file's period had both begun and ended by the first round of rules 8.
@@ -104,6 +135,19 @@ func (t *task) dueRetention(i *inode) retention {
 		return i.terms().from(t.now)
 	}
 	return t.lastEnd(i)
+}
+
+// dueOnceFixed returns the part due that a member has once it is fixed.
+func (t *task) dueOnceFixed(i *inode) uint64 {
+	switch {
+	case !t.isSince9() || !i.isLooseFile() || i.terms().mode == 0:
+		return i.due
+	case !t.isSettled(i):
+		return i.terms().dueFrom(t.leaseTime)
+	case t.wasFreeAtSwitch(i):
+		return 0
+	}
+	return i.settledDue()
 }
 
 func (t *task) overridesGovernance() bool { return t.isOperator() && t.has(meta.Override) }
@@ -172,6 +216,7 @@ func (t *task) fix(i *inode) {
 		return
 	}
 	i.retention = t.dueRetention(i)
+	i.due = t.dueOnceFixed(i)
 	i.state = fixed
 	t.alterWay(i.way, i.way.vaultDepth()+1, func(directory *inode) { directory.state = fixed })
 }
@@ -180,6 +225,7 @@ func (t *task) fix(i *inode) {
 func (n *node) abandon() {
 	if n.isRegular() && n.state != closed && !n.hasContents() {
 		n.state = abandoned
+		n.isStandIn = false
 	}
 }
 
@@ -300,6 +346,8 @@ func (op retain) run(t *task) meta.Code {
 
 func (t *task) wantedRetention() retention { return retention{t.RetainMode, t.Until} }
 
+func (r retention) weakens(old retention) bool { return r.mode < old.mode || r.until < old.until }
+
 // oldRetention is the one that a Retain may not weaken.
 func (t *task) oldRetention(i *inode) retention {
 	if i.isLooseFile() && !t.isSettled(i) {
@@ -316,7 +364,7 @@ func (t *task) mayRetain(i *inode) meta.Code {
 		latest += seconds(i.terms().periodSeconds)
 	}
 	switch {
-	case t.isInForce(old) && (t.RetainMode < old.mode || t.Until < old.until):
+	case t.isInForce(old) && t.wantedRetention().weakens(old):
 		return meta.Retained
 	case t.RetainMode != 0 && t.Until <= t.now:
 		return meta.Invalid
@@ -328,10 +376,13 @@ func (t *task) mayRetain(i *inode) meta.Code {
 
 // applyRetention gives an inode the request's retention. The caller anchors its ways, and saves it.
 func (t *task) applyRetention(i *inode) {
-	wasInForce := t.isInForce(t.oldRetention(i))
+	old := t.oldRetention(i)
 	t.fix(i)
 	wanted := t.wantedRetention()
-	if wasInForce {
+	if !t.lasts(old) || wanted.weakens(old) {
+		i.due = 0
+	}
+	if t.isInForce(old) {
 		// The caller may have seen only the first end.
 		wanted.until = max(wanted.until, i.retention.until)
 	}

@@ -98,7 +98,7 @@ func (open) run(t *task) meta.Code {
 	writes := t.Access&meta.Write != 0
 	rights := uint32(bit(mayRead, t.Access&meta.Read != 0) | bit(mayWrite, writes))
 	switch {
-	case !t.isCreator(&i.node) && !t.may(&i.ownership, rights):
+	case !t.may(&i.ownership, rights) && (!t.isCreator(&i.node) || t.isSealed(i)):
 		return meta.AccessDenied
 	case writes && i.isDirectory():
 		return meta.IsDirectory

@@ -13,8 +13,10 @@ func (op setAttr) run(t *task) meta.Code {
 	}
 	if t.Set == 0 {
 		state := op.statedState(t, i)
-		if state != i.state {
+		isStandIn := op.staysStandIn(t, i)
+		if state != i.state || isStandIn != i.isStandIn {
 			i.state = state
+			i.isStandIn = isStandIn
 			t.save(i)
 		}
 		t.replyAttr(i)
@@ -40,6 +42,14 @@ func (setAttr) statedState(t *task, i *inode) memberState {
 		return abandoned
 	}
 	return i.state
+}
+
+// staysStandIn says that an inode is a stand-in, and that the write neither changes it nor gives it up.
+func (setAttr) staysStandIn(t *task, i *inode) bool {
+	if !i.isStandIn || t.sets(meta.SetMode|meta.SetContent|meta.SetSize) {
+		return false
+	}
+	return t.Set != 0 || !t.has(meta.Abandon) || !t.cameByHandle(meta.Write)
 }
 
 // mayReclassify says that the write is an operator's change of who may read a file, which no lock stops.
@@ -97,6 +107,7 @@ func (op setAttr) change(t *task, i *inode, isDoomed bool) meta.Code {
 		t.fix(i)
 	}
 	i.state = op.statedState(t, i)
+	i.isStandIn = op.staysStandIn(t, i)
 	t.restamp(i)
 	t.replyAttr(i)
 	return meta.OK
@@ -151,10 +162,17 @@ func (setAttr) reclassify(t *task, i *inode) {
 	}
 }
 
+// isFinishedByMode says that SetMode makes a part plain. Before version 9 a stand-in has no mark, and is told by its looks.
+func (setAttr) isFinishedByMode(t *task, part *inode) bool {
+	if t.isSince9() {
+		return part.isStandIn
+	}
+	return part.mode == 0 && (part.size == 0 && part.digest == nil || !t.isSince8())
+}
+
 func (op setAttr) assign(t *task, i *inode) {
 	takesMtime := t.sets(meta.SetMtime) && (t.owns(&i.ownership) || i.mtime < t.Mtime && t.Mtime <= t.now)
-	isStandIn := i.mode == 0 && (i.size == 0 && i.digest == nil || !t.isSince8())
-	if i.state == abandoned && (t.sets(meta.SetContent|meta.SetSize) || t.sets(meta.SetMode) && isStandIn) {
+	if i.state == abandoned && (t.sets(meta.SetContent|meta.SetSize) || t.sets(meta.SetMode) && op.isFinishedByMode(t, i)) {
 		i.state = plain
 	}
 	if i.state == closed && t.sets(meta.SetContent|meta.SetSize) {

@@ -28,6 +28,9 @@ type moment struct {
 // version 8 can have put in a record, or lets a request have, needs no such test.
 func (m *moment) isSince8() bool { return m.rules >= meta.Rules8 }
 
+// isSince9 says the same of the differences of version 8.
+func (m *moment) isSince9() bool { return m.rules >= meta.Rules9 }
+
 type stage int
 
 const (
