@@ -28,11 +28,11 @@ var settings = []struct {
 		}
 	}},
 	{meta.SetMode, func(r *request, f *found) {
-		isPlaceholder := f.mode == 0 && (f.size == 0 && f.digest == nil || !underRules8(r, f))
-		if f.state == abandoned && isPlaceholder {
+		if f.state == abandoned && modeFinishes(r, f) {
 			f.state = plain
 		}
 	}},
+	{meta.SetMode | meta.SetSize | meta.SetContent, func(r *request, _ *found) { unmarkStandIn(r) }},
 
 	{meta.SetSize, func(r *request, f *found) { f.resize(r.call.Size) }},
 	{meta.SetContent, func(r *request, _ *found) { draftContent(r) }},
@@ -53,6 +53,14 @@ var settings = []struct {
 
 	{meta.SetSize | meta.SetContent | meta.SetMtime, func(r *request, f *found) { f.mtime = r.newMtime(f) }},
 	{meta.SetMtimeNow, func(r *request, f *found) { f.mtime = r.now }},
+}
+
+// modeFinishes says that SetMode makes a part plain. Older rules have no mark, and go by what the file looks like.
+func modeFinishes(r *request, f *found) bool {
+	if underRules9(r, f) {
+		return f.isStandIn
+	}
+	return f.mode == 0 && (f.size == 0 && f.digest == nil || !underRules8(r, f))
 }
 
 // newMtime lets a writer who is not the owner give only a time at which it could have written.
@@ -104,6 +112,7 @@ func draftReclassifying(r *request) {
 	fixSubject(r)
 	if r.call.Set&meta.SetMode != 0 {
 		f.mode = r.call.Mode
+		unmarkStandIn(r)
 	}
 	if r.call.Set&meta.SetGID != 0 && r.call.GID != f.gid {
 		f.gid = r.call.GID

@@ -11,6 +11,7 @@ import (
 // Of the round.
 
 func underRules8(r *request, _ *found) bool { return r.rules >= meta.Rules8 }
+func underRules9(r *request, _ *found) bool { return r.rules >= meta.Rules9 }
 
 // Of the request.
 
@@ -85,12 +86,17 @@ func (r *request) accessTo(f *found) meta.Access {
 	return r.handle.Access
 }
 
-// hidesContents reports whether the caller needs a handle to see the digest and the locator (§6).
-func (r *request) hidesContents(o ownership) bool {
-	if byAdministrator(r, nil) {
-		return false
-	}
-	return !o.ownedBy(r.user()) && !o.grants(r.user(), toRead) && !o.grants(r.user(), toSearch)
+// isOwnedUnsealed says that the caller need not heed the mode, since she could change it (§11).
+func isOwnedUnsealed(r *request, f *found) bool { return isOwned(r, f) && !isSealed(r, f) }
+
+// seesContents reports whether the caller is shown the digest and the locator (§6).
+func seesContents(r *request, f *found) bool {
+	return r.accessTo(f)&meta.Read != 0 || r.seesContentsByRight(f.ownership) || isOwnedUnsealed(r, f)
+}
+
+// seesContentsByRight holds whether or not the file is sealed.
+func (r *request) seesContentsByRight(o ownership) bool {
+	return byAdministrator(r, nil) || o.grants(r.user(), toRead) || o.grants(r.user(), toSearch)
 }
 
 func (r *request) hidesXattr(name []byte) bool {

@@ -90,13 +90,15 @@ func (r *request) copyPlainEntry(name, node []byte) bool {
 	return true
 }
 
+// showsContents is for a plain file, which cannot be sealed.
 func (r *request) showsContents(owners field.Reader) bool {
 	l := &r.listing
 	if bytes.Equal(owners, l.shownOwners) {
 		return true
 	}
 	unread := owners
-	if r.hidesContents(readOwnership(&unread)) {
+	o := readOwnership(&unread)
+	if !o.ownedBy(r.user()) && !r.seesContentsByRight(o) {
 		return false
 	}
 	l.shownOwners = append(l.shownOwners[:0], owners...)

@@ -252,6 +252,8 @@ func (r *request) orphan(f *found) {
 	f.isVault = false
 	f.links = 0
 	f.filled = 0
+	f.due = 0
+	f.isStandIn = false
 	r.stamp(f)
 	r.save(f)
 }

@@ -36,7 +36,9 @@ type node struct {
 
 	isMember bool
 	state    memberState
-	since    uint64
+	// isStandIn marks a file that is still as GNU tar made it in place of a symlink, so that a mode finishes it (§8).
+	isStandIn bool
+	since     uint64
 
 	retention  retention
 	defaults   defaults
@@ -55,6 +57,8 @@ type node struct {
 	filled uint64
 	// opened is when a directory may last have let more users in (§8).
 	opened int64
+	// due is the lease time at which the vault's period of a fixed file ends (§11).
+	due uint64
 }
 
 // anchor is what protects the paths of locks outside vaults (§11).
@@ -114,6 +118,8 @@ const (
 	overwrittenPart
 	filledPart
 	openedPart
+	duePart
+	standInPart
 )
 
 func (n *node) isDirectory() bool { return n.kind == meta.TypeDirectory }
@@ -198,6 +204,10 @@ func (n *node) decodePart(part uint64, r *field.Reader) {
 		n.filled = r.Uint()
 	case openedPart:
 		n.opened = r.Int()
+	case duePart:
+		n.due = r.Uint()
+	case standInPart:
+		n.isStandIn = true
 	}
 }
 
@@ -228,7 +238,9 @@ func (n *node) parts() uint64 {
 		bit(lastPinnedPart, n.anchor.pinsSeveral()) |
 		bit(overwrittenPart, n.overwritten != 0) |
 		bit(filledPart, n.filled != 0) |
-		bit(openedPart, n.opened != 0)
+		bit(openedPart, n.opened != 0) |
+		bit(duePart, n.due != 0) |
+		bit(standInPart, n.isStandIn)
 }
 
 func (n *node) encode(w *field.Writer) {
@@ -299,6 +311,8 @@ func (n *node) encodePart(part uint64, w *field.Writer) {
 		w.Uint(n.filled)
 	case openedPart:
 		w.Int(n.opened)
+	case duePart:
+		w.Uint(n.due)
 	}
 }
 

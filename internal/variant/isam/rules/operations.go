@@ -133,7 +133,8 @@ var (
 	isDeposit  = all(isMember, is(meta.TypeFile), not(isFixed))
 	savesPart  = all(flag(meta.Abandon), setsContents, either(underRules8, all(sets(meta.SetContent), handleMay(meta.Write), not(closes))))
 	savesWhole = all(flag(meta.Whole), handleMay(meta.Write))
-	breaksOff  = all(flag(meta.Abandon), handleMay(meta.Write), either(isPlain, flag(meta.Resume)))
+	disowns    = all(flag(meta.Abandon), handleMay(meta.Write))
+	breaksOff  = all(disowns, either(isPlain, flag(meta.Resume)))
 	makesPart  = all(flag(meta.Abandon), isMember, not(is(meta.TypeDirectory)), underRules8)
 )
 
@@ -223,7 +224,7 @@ var operations = [meta.LastOp + 1]operation{
 	meta.OpCreate: making(where(opensToo, clauses{
 		{outOf(live.HandleQuota), meta.NoSpace},
 		{all(wantsLease, outOf(live.LeaseQuota)), meta.NoSpace},
-	}), draftContent, draftPrefix, only(all(isMember, makesPlaceholder), abandon)),
+	}), draftContent, draftPrefix, only(all(isMember, makesPlaceholder), abandon, only(underRules9, markStandIn))),
 	meta.OpMkdir:   making(nil),
 	meta.OpMknod:   making(clauses{{all(makesDevice, not(bySuperuser)), meta.NotPermitted}}, only(makesDevice, draftDevice)),
 	meta.OpSymlink: making(nil, draftSymlink),
@@ -370,7 +371,7 @@ var operations = [meta.LastOp + 1]operation{
 	},
 	meta.OpOpen: {
 		find: steps{theSubject},
-		refuse: join(subject, guard, where(not(all(flag(meta.Created), isOwned)), clauses{
+		refuse: join(subject, guard, where(not(all(flag(meta.Created), isOwnedUnsealed)), clauses{
 			{all(asksTo(meta.Read), not(may(toRead))), meta.AccessDenied},
 			{all(asksTo(meta.Write), not(may(toWrite))), meta.AccessDenied},
 		}), clauses{
@@ -627,10 +628,13 @@ var (
 	}
 	listArrivals   = operation{reply: steps{arrivalsSection}}
 	declareDeposit = operation{
-		find:    steps{theSubject},
-		refuse:  join(fenced, subject, guard),
-		effects: steps{only(isDeposit, only(savesWhole, finish, saveSubject), only(breaksOff, abandon, saveSubject))},
-		reply:   steps{attrSection},
+		find:   steps{theSubject},
+		refuse: join(fenced, subject, guard),
+		effects: steps{
+			only(all(disowns, isStandIn), unmarkStandIn, saveSubject),
+			only(isDeposit, only(savesWhole, finish, saveSubject), only(breaksOff, abandon, saveSubject)),
+		},
+		reply: steps{attrSection},
 	}
 	setAndClose = operation{
 		find:     steps{theSubject, theLease},

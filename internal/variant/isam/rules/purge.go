@@ -58,7 +58,7 @@ func (r *request) purgeRecords(session uint64, budget int) int {
 }
 
 // abandonBrokenDeposit lets a deposit be repeated whose session ended before it gave contents.
-var abandonBrokenDeposit = only(all(closingStamps, is(meta.TypeFile), not(isClosed), lacksContents), abandon, saveSubject)
+var abandonBrokenDeposit = only(all(closingStamps, is(meta.TypeFile), not(isClosed), lacksContents), abandon, unmarkStandIn, saveSubject)
 
 func (r *request) purgeHandle(session, handle uint64) (cost int) {
 	r.ownCall = meta.Call{Request: meta.Request{Session: session, Handle: handle}}

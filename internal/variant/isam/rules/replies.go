@@ -124,7 +124,7 @@ func (r *request) attributes(f *found, listedName []byte) []byte {
 
 func (r *request) shownContents(f *found) (digest, locator []byte) {
 	switch {
-	case r.accessTo(f)&meta.Read != 0 || !r.hidesContents(f.ownership):
+	case seesContents(r, f):
 		return f.digest, f.locator
 	case len(f.digest) > 0:
 		return meta.HiddenDigest[:], nil

@@ -27,6 +27,8 @@ func (t *vaultTerms) retentionFrom(start int64) retention {
 	return retention{t.mode, start + seconds(t.periodSeconds)}
 }
 
+func (t *vaultTerms) dueFrom(leaseTime uint64) uint64 { return leaseTime + 1000*t.periodSeconds }
+
 func (t retention) lasts(now int64) bool { return t.mode != 0 && t.until > now }
 
 func retentionLasts(r *request, f *found) bool  { return f.retention.lasts(r.now) }
@@ -49,6 +51,17 @@ func isSettled(r *request, f *found) bool {
 	return f.state == fixed || f.state != abandoned && isOld(r, f) && !hasWriter(r, f)
 }
 
+// isSealed says that a file's mode binds its owner, who may be unable to change it.
+func isSealed(r *request, f *found) bool {
+	switch {
+	case f.isDirectory() || !underRules9(r, f):
+		return false
+	case f.isMember:
+		return isSettled(r, f)
+	}
+	return isHeld(r, f) || f.retention.mode != 0
+}
+
 func isFrozen(r *request, f *found) bool {
 	isEmpty := f.kind == meta.TypeFile && f.size == 0
 	return f.way.holdNumber > max(f.inode, f.filled) && !isEmpty || isSettled(r, f)
@@ -63,11 +76,16 @@ func (f *found) untilFirstEnd() retention {
 	return v.retentionFrom(f.ctime + millis(int64(v.settleMillis)))
 }
 
+// dueOnceSettled is the lease time at which the period of a loose file ends.
+func (f *found) dueOnceSettled() uint64 {
+	v := f.vault()
+	return v.dueFrom(f.since + v.settleMillis)
+}
+
 // untilLastEnd also makes up for what an outage has taken of the period, since lease time stood still meanwhile.
 func (r *request) untilLastEnd(f *found) retention {
-	v := f.vault()
 	term := f.untilFirstEnd()
-	remainderMillis := int64(f.since + v.settleMillis + 1000*v.periodSeconds - r.leaseTime)
+	remainderMillis := int64(f.dueOnceSettled() - r.leaseTime)
 	last := r.now + millis(remainderMillis)
 	isShort := term.mode != 0 && remainderMillis > 0 && last-term.until >= millis(meta.EndSlackMillis)
 	if isShort && underRules8(r, f) && !wasFreeAtSwitch(r, f) {
@@ -83,7 +101,19 @@ func wasFreeAtSwitch(r *request, f *found) bool {
 	return hadBegun && hadEnded
 }
 
+// untilDueEnd is the retention of a fixed file that has a due. It too makes up for an outage, once the node's has ended.
+func (r *request) untilDueEnd(f *found) retention {
+	end := r.now + millis(int64(f.due-r.leaseTime))
+	if f.retention.lasts(r.now) || f.due <= r.leaseTime || end-f.retention.until < millis(meta.EndSlackMillis) {
+		return f.retention
+	}
+	return retention{f.vault().mode, end}
+}
+
 func (r *request) effectiveRetention(f *found) retention {
+	if f.due != 0 {
+		return r.untilDueEnd(f)
+	}
 	if !f.isLoose() || !isSettled(r, f) {
 		return f.retention
 	}
@@ -105,6 +135,21 @@ func (r *request) dueRetention(f *found) retention {
 	return r.untilLastEnd(f)
 }
 
+// dueOnceFixed is what a member has as its due once it is fixed.
+func (r *request) dueOnceFixed(f *found) uint64 {
+	switch {
+	case !f.isLoose():
+		return f.due
+	case f.vault().mode == 0 || !underRules9(r, f):
+		return 0
+	case !isSettled(r, f):
+		return f.vault().dueFrom(r.leaseTime)
+	case wasFreeAtSwitch(r, f):
+		return 0
+	}
+	return f.dueOnceSettled()
+}
+
 // oldRetention is the one that a Retain must not weaken.
 func (r *request) oldRetention(f *found) retention {
 	if f.isLoose() && !isSettled(r, f) {
@@ -121,6 +166,7 @@ func isFixed(_ *request, f *found) bool     { return f.state == fixed }
 func isPlain(_ *request, f *found) bool     { return f.state == plain }
 func isAbandoned(_ *request, f *found) bool { return f.isMember && f.state == abandoned }
 func isClosed(_ *request, f *found) bool    { return f.state == closed }
+func isStandIn(_ *request, f *found) bool   { return f.isStandIn }
 func isPinned(_ *request, f *found) bool    { return f.pins > 0 }
 func inRename(r *request, _ *found) bool    { return r.call.Op == meta.OpRename }
 func always(*request, *found) bool          { return true }
@@ -154,7 +200,11 @@ func protectedFromRemoval(r *request, f *found) bool { return protectionOf(f).fr
 
 func weakensRetention(r *request, f *found) bool {
 	old := r.oldRetention(f)
-	return r.inForce(old) && (r.call.RetainMode < old.mode || r.call.Until < old.until)
+	return r.inForce(old) && r.asksLessThan(old)
+}
+
+func (r *request) asksLessThan(old retention) bool {
+	return r.call.RetainMode < old.mode || r.call.Until < old.until
 }
 
 func exceedsLongestTerm(r *request, f *found) bool {
@@ -188,13 +238,16 @@ func draftVault(r *request) {
 // draftRetention keeps a last end that is later than Until, since the caller was shown only the first.
 func draftRetention(r *request) {
 	f := &r.subject
-	wasInForce := r.inForce(r.oldRetention(f))
+	old := r.oldRetention(f)
 	fixSubject(r)
 	until := r.call.Until
-	if wasInForce {
+	if r.inForce(old) {
 		until = max(until, f.retention.until)
 	}
 	f.retention = retention{r.call.RetainMode, until}
+	if !old.lasts(r.now) || r.asksLessThan(old) {
+		f.due = 0
+	}
 }
 
 func addHold(r *request) {
@@ -212,6 +265,7 @@ func fixSubject(r *request) {
 	f := &r.subject
 	if f.isMember {
 		f.retention = r.dueRetention(f)
+		f.due = r.dueOnceFixed(f)
 		f.state = fixed
 		r.draft.fixes = true
 	}

@@ -193,5 +193,8 @@ func lacksContents(_ *request, f *found) bool { return f.digest == nil && len(f.
 // abandon keeps a member from settling.
 func abandon(r *request) { r.subject.state = abandoned }
 
+func markStandIn(r *request)   { r.subject.isStandIn = true }
+func unmarkStandIn(r *request) { r.subject.isStandIn = false }
+
 // finish says that a member is whole.
 func finish(r *request) { r.subject.state = closed }
