@@ -70,7 +70,7 @@ func (w *writer) protectWay(n *node, along way) {
 // anchorWay adds a way to the raising, for a node as the write leaves it.
 // The seconds are read from the records, since ways do not know them and earlier writes of the run may have raised them.
 func (w *writer) anchorWay(n *node, along way) {
-	if n.membership != outside || n.retention.mode == 0 || n.retention.until <= w.now {
+	if n.membership != outside || !n.retention.lastsAt(w.now) {
 		return
 	}
 	w.anchorUntil(n.retention.mode, secondOf(n.retention.until)+1, along)

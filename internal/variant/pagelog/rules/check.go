@@ -360,7 +360,7 @@ func (w *writer) refuseRetention(c *meta.Call, f *found) meta.Code {
 	_, v := f.way.vault()
 	tooLong := c.Until > later(w.now, w.globals.longestTermSeconds+v.periodSeconds)
 	return cmp.Or(
-		refuse(w.isInForce(c, old) && (c.RetainMode < old.mode || c.Until < old.until), meta.Retained),
+		refuse(w.isInForce(c, old) && weakens(c, old), meta.Retained),
 		refuse(c.RetainMode != 0 && c.Until <= w.now, meta.Invalid),
 		refuse(tooLong && !isOperator(&c.Caller), meta.NotPermitted))
 }
@@ -411,7 +411,7 @@ func (w *writer) checkOpen(c *meta.Call, f *found, a *allowance) meta.Code {
 	user := &c.Caller.User
 	writes := c.Access&meta.Write != 0
 	rights := uint32(bit(mayRead, c.Access&meta.Read != 0) | bit(mayWrite, writes))
-	refusal := refuse(!f.allow(user, rights) && !(f.ownedBy(user) && c.Flags&meta.Created != 0), meta.AccessDenied)
+	refusal := refuse(!f.allow(user, rights) && !(c.Flags&meta.Created != 0 && w.exemptsOwner(user, f)), meta.AccessDenied)
 	if writes {
 		refusal = cmp.Or(refusal, refuse(f.isDirectory(), meta.IsDirectory), w.refuseChange(c, f))
 	}

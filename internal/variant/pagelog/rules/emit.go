@@ -325,8 +325,10 @@ func (w *writer) move(f *found, to place, number uint64) {
 func (w *writer) emitChange(dst []byte, c *meta.Call, f *found, number uint64, destroys bool) ([]byte, meta.Code) {
 	if c.Op == meta.OpSetAttr && c.Set == 0 {
 		declared := w.declaredState(c, &f.node, f.access)
-		if declared != f.membership {
-			f.membership = declared
+		givesUp := c.Flags&meta.Abandon != 0 && f.access&meta.Write != 0
+		standIn := f.standIn && !givesUp
+		if declared != f.membership || standIn != f.standIn {
+			f.membership, f.standIn = declared, standIn
 			w.save(f)
 		}
 		return w.appendAttr(dst, c, f), meta.OK

@@ -29,6 +29,8 @@ const (
 	partOverwritten
 	partFilled
 	partOpened
+	partDue
+	partStandIn
 )
 
 const (
@@ -68,9 +70,9 @@ func (p permissions) mayAdmitMoreThan(former permissions) bool {
 	return p.uid != former.uid || p.gid != former.gid || p.mode&^former.mode&0o077 != 0
 }
 
-// showContentsTo reports whether a caller sees an inode's digest and locator without a handle (§6).
+// showContentsTo reports whether a caller sees an inode's digest and locator without a handle, and whoever owns it (§6).
 func (p permissions) showContentsTo(c *meta.Caller) bool {
-	return c.Admin || p.ownedBy(&c.User) || p.allow(&c.User, mayRead) || p.allow(&c.User, maySearch)
+	return c.Admin || p.allow(&c.User, mayRead) || p.allow(&c.User, maySearch)
 }
 
 func inGroup(u *meta.User, gid uint32) bool { return u.GID == gid || slices.Contains(u.Groups, gid) }
@@ -109,6 +111,7 @@ const (
 type node struct {
 	kind       meta.Type
 	membership membership
+	standIn    bool
 	permissions
 	inode, version, size        uint64
 	ctime, mtime, atime, opened int64
@@ -116,9 +119,9 @@ type node struct {
 	digest, locator, target string
 	smallXattrs, holds      list
 
-	prefix, since, subdirectories, links, device   uint64
-	largeXattrs, largeXattrBytes                   uint64
-	holdNumber, pins, account, overwritten, filled uint64
+	prefix, since, due, subdirectories, links, device uint64
+	largeXattrs, largeXattrBytes                      uint64
+	holdNumber, pins, account, overwritten, filled    uint64
 
 	retention retention
 	inherited term
@@ -218,6 +221,10 @@ func (n *node) readPart(part uint64, f *text.Fields) {
 		n.filled = f.Uint()
 	case partOpened:
 		n.opened = f.Int()
+	case partDue:
+		n.due = f.Uint()
+	case partStandIn:
+		n.standIn = true
 	}
 }
 
@@ -249,7 +256,9 @@ func (n *node) parts() uint64 {
 		bit(partLastPinned, n.anchor.lastPinned != n.anchor.firstPinned) |
 		bit(partOverwritten, n.overwritten != 0) |
 		bit(partFilled, n.filled != 0) |
-		bit(partOpened, n.opened != 0)
+		bit(partOpened, n.opened != 0) |
+		bit(partDue, n.due != 0) |
+		bit(partStandIn, n.standIn)
 }
 
 func (s *scribe) encodeNode(n *node) string {
@@ -309,6 +318,10 @@ func (n *node) appendPart(dst []byte, part uint64) []byte {
 		return text.AppendUint(dst, n.filled)
 	case partOpened:
 		return text.AppendInt(dst, n.opened)
+	case partDue:
+		return text.AppendUint(dst, n.due)
+	case partStandIn:
+		return dst
 	}
 	return text.AppendUint(dst, n.account)
 }

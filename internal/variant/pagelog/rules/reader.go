@@ -27,8 +27,11 @@ type moment struct {
 
 func (m *moment) precedes(inode uint64) bool { return m.base != 0 && inode >= m.base }
 
-// isVersion8 reports whether none of the differences of §19 applies.
+// isVersion8 reports whether none of version 7's differences (§19) applies.
 func (m *moment) isVersion8() bool { return m.rules >= meta.Rules8 }
+
+// isVersion9 reports whether none of version 8's does either.
+func (m *moment) isVersion9() bool { return m.rules >= meta.Rules9 }
 
 // reader reads the state for one goroutine: as of a view, as of the write in hand, or for a plan.
 // A plan's reader sees rounds pass, and may be told that a record is absent when it is only not at hand.

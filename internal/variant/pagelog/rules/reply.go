@@ -91,7 +91,8 @@ func (r *reader) appendPlainInode(dst []byte, c *meta.Call, record string, paren
 	dst = append(dst, byte(bit(extraDigest, parts&partDigest != 0)|bit(extraXattrs, parts&partSmallXattrs != 0)))
 	if parts&partDigest != 0 {
 		digest := f.Take(uint64(len(meta.Digest{})))
-		if !readPermissions(&owners).showContentsTo(&c.Caller) {
+		// No file is sealed without one of the other parts.
+		if p := readPermissions(&owners); !p.ownedBy(&c.Caller.User) && !p.showContentsTo(&c.Caller) {
 			digest = hiddenDigest
 		}
 		dst = append(dst, digest...)
@@ -101,6 +102,11 @@ func (r *reader) appendPlainInode(dst []byte, c *meta.Call, record string, paren
 	}
 	dst[start-1] = byte(len(dst) - start) // at most 109
 	return dst, true
+}
+
+// showsContents reports whether a caller sees an inode's digest and locator (§6).
+func (r *reader) showsContents(c *meta.Caller, f *found) bool {
+	return f.access&meta.Read != 0 || f.showContentsTo(c) || r.exemptsOwner(&c.User, f)
 }
 
 func (r *reader) appendAttributes(dst []byte, c *meta.Call, f *found) []byte {
@@ -115,7 +121,7 @@ func (r *reader) appendAttributes(dst []byte, c *meta.Call, f *found) []byte {
 	isPlacedDirectory := f.isDirectory() && !f.isOrphan()
 	effective := r.effectiveRetention(f)
 	inherited := f.unappliedDefault()
-	hidden := f.access&meta.Read == 0 && !f.showContentsTo(&c.Caller)
+	hidden := !r.showsContents(&c.Caller, f)
 	digest := f.digest
 	if hidden && digest != "" {
 		digest = hiddenDigest

@@ -8,6 +8,10 @@ import (
 
 // What §11 says of an inode that has been found.
 
+const millisecond = int64(time.Millisecond)
+
+func (r retention) lastsAt(now int64) bool { return r.mode != 0 && r.until > now }
+
 func later(t int64, seconds uint64) int64 { return t + int64(seconds)*int64(time.Second) }
 
 func (r *reader) isOld(f *found) bool {
@@ -20,12 +24,28 @@ func (r *reader) isSettled(f *found) bool {
 	return f.membership == fixed || (f.membership == plain || f.membership == closed) && r.isOld(f) && !r.hasWriter(f.inode)
 }
 
+func (r *reader) isSealed(f *found) bool {
+	switch {
+	case f.isDirectory() || !r.isVersion9():
+		return false
+	case f.membership == outside:
+		return f.holds != "" || f.retention.mode != 0
+	}
+	return r.isSettled(f)
+}
+
+// exemptsOwner reports whether a user owns an inode whose mode does not bind its owner. It is best asked last, since it may search for writers.
+func (r *reader) exemptsOwner(u *meta.User, f *found) bool { return f.ownedBy(u) && !r.isSealed(f) }
+
 // isUnfixed reports whether an inode is a file whose retention still comes from its vault.
 func (n *node) isUnfixed() bool {
 	return n.membership != outside && n.membership != fixed && !n.isDirectory()
 }
 
 func (r *reader) effectiveRetention(f *found) retention {
+	if f.due != 0 && !f.retention.lastsAt(r.now) {
+		return r.prolonged(f, f.retention, f.due)
+	}
 	if !f.isUnfixed() || !r.isSettled(f) {
 		return f.retention
 	}
@@ -38,17 +58,32 @@ func (r *reader) effectiveRetention(f *found) retention {
 
 // ends returns the retention of a settled file that is not fixed, until its first end and until its last.
 func (m *moment) ends(f *found) (first, last retention) {
-	const millisecond = int64(time.Millisecond)
-	_, v := f.way.vault()
-	first = v.from(f.ctime + int64(v.settleMillis)*millisecond)
-	remainderMillis := int64(f.since + v.settleMillis + v.periodSeconds*1000 - m.leaseTime)
-	last = retention{v.mode, m.now + remainderMillis*millisecond}
-	wasFreeAtSwitch := first.until <= m.switched && f.since+v.settleMillis <= m.switchedAt
-	isProlonged := remainderMillis > 0 && last.until-first.until >= meta.EndSlackMillis*millisecond && !wasFreeAtSwitch
-	if v.mode == 0 || !isProlonged || !m.isVersion8() {
+	first, due := m.period(f)
+	if !m.isVersion8() {
 		return first, first
 	}
-	return first, last
+	return first, m.prolonged(f, first, due)
+}
+
+// period returns where the period of a settled file that is not fixed ends in wall time, and in lease time. The latter is 0 if it does not count.
+func (m *moment) period(f *found) (first retention, due uint64) {
+	_, v := f.way.vault()
+	first = v.from(f.ctime + int64(v.settleMillis)*millisecond)
+	settledAt := f.since + v.settleMillis
+	if wasFreeAtSwitch := first.until <= m.switched && settledAt <= m.switchedAt; wasFreeAtSwitch {
+		return first, 0
+	}
+	return first, v.dueFrom(settledAt)
+}
+
+// prolonged returns the vault's mode until a lease time, if that has yet to come and is well past the end of a retention. Otherwise it returns that retention.
+func (m *moment) prolonged(f *found, kept retention, due uint64) retention {
+	end := m.now + int64(due-m.leaseTime)*millisecond
+	if due <= m.leaseTime || end-kept.until < meta.EndSlackMillis*millisecond {
+		return kept
+	}
+	_, v := f.way.vault()
+	return retention{v.mode, end}
 }
 
 // from returns the retention that a vault gives from a time on.
@@ -57,6 +92,21 @@ func (v vault) from(t int64) retention {
 		return retention{}
 	}
 	return retention{v.mode, later(t, v.periodSeconds)}
+}
+
+// dueFrom returns the lease time at which a vault's period ends if it begins at another, or 0 if the vault retains nothing.
+func (v vault) dueFrom(leaseTime uint64) uint64 {
+	return bit(leaseTime+v.periodSeconds*1000, v.mode != 0)
+}
+
+// dueOnceFixed returns the part due of a file that is not fixed yet.
+func (r *reader) dueOnceFixed(f *found) uint64 {
+	if r.isSettled(f) {
+		_, due := r.period(f)
+		return due
+	}
+	_, v := f.way.vault()
+	return v.dueFrom(r.leaseTime)
 }
 
 // dueRetention returns what a node's retention is once the inode has been fixed, or if it need not be.
@@ -86,13 +136,22 @@ func (r *reader) fix(f *found, n *node) {
 		n.retention = r.dueRetention(f)
 		n.membership = fixed
 	}
+	if f.isUnfixed() && r.isVersion9() {
+		n.due = r.dueOnceFixed(f)
+	}
 }
+
+// weakens reports whether a request asks for a lower mode or an earlier end than a retention has.
+func weakens(c *meta.Call, old retention) bool { return c.RetainMode < old.mode || c.Until < old.until }
 
 // retain gives a copy of an inode's node the effects of a Retain without Default.
 func (r *reader) retain(c *meta.Call, f *found, n *node) {
 	r.fix(f, n)
-	until := c.Until
-	if r.isInForce(c, r.oldRetention(f)) {
+	old, until := r.oldRetention(f), c.Until
+	if !old.lastsAt(r.now) || weakens(c, old) {
+		n.due = 0
+	}
+	if r.isInForce(c, old) {
 		until = max(until, n.retention.until)
 	}
 	n.retention = retention{c.RetainMode, until}
@@ -123,7 +182,7 @@ func overridesGovernance(c *meta.Call) bool {
 
 func (r *reader) isInForce(c *meta.Call, kept retention) bool {
 	overridden := kept.mode == meta.Governance && overridesGovernance(c)
-	return kept.mode != 0 && kept.until > r.now && !overridden
+	return kept.lastsAt(r.now) && !overridden
 }
 
 func (r *reader) isLocked(c *meta.Call, f *found) bool {

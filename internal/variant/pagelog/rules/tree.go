@@ -162,6 +162,8 @@ func (w *writer) remove(c *meta.Call, f *found, destroys bool, number uint64) {
 	f.links = 0
 	f.vault = vault{}
 	f.filled = 0
+	f.due = 0
+	f.standIn = false
 	w.stamp(&f.node, number)
 	w.set(w.key(orphans, f.inode), "", w.encodeNode(&f.node))
 }
@@ -209,6 +211,7 @@ func (w *writer) breakOffDeposit(f *found, number uint64) {
 	isEmpty := f.digest == "" && f.locator == ""
 	if f.membership != closed && f.kind == meta.TypeFile && isEmpty {
 		f.membership = abandoned
+		f.standIn = false
 	}
 	w.save(f)
 }
@@ -268,8 +271,9 @@ func (w *writer) newborn(c *meta.Call, way way, name string, number uint64) node
 		n.kind = meta.TypeFile
 		n.setContent(c)
 		n.prefix = bit(uint64(c.Prefix), int(c.Prefix) < len(name))
-		if n.membership == plain && n.isStandIn() {
+		if n.membership == plain && n.looksLikeStandIn() {
 			n.membership = abandoned
+			n.standIn = w.isVersion9()
 		}
 	case meta.OpMknod:
 		n.kind = c.Type
@@ -287,8 +291,19 @@ func (w *writer) newborn(c *meta.Call, way way, name string, number uint64) node
 	return n
 }
 
-// isStandIn reports whether a file is like the one that tar makes in place of a symlink.
-func (n *node) isStandIn() bool { return n.mode == 0 && n.size == 0 && n.digest == "" }
+// looksLikeStandIn reports whether a file is like the one that tar makes in place of a symlink.
+func (n *node) looksLikeStandIn() bool { return n.mode == 0 && n.size == 0 && n.digest == "" }
+
+// isFinishedByMode reports whether SetMode makes a part plain (§8, §19).
+func (m *moment) isFinishedByMode(n *node) bool {
+	switch {
+	case m.isVersion9():
+		return n.standIn
+	case m.isVersion8():
+		return n.looksLikeStandIn()
+	}
+	return n.mode == 0
+}
 
 func isDevice(kind meta.Type) bool {
 	return kind == meta.TypeCharDevice || kind == meta.TypeBlockDevice
@@ -310,6 +325,7 @@ func (n *node) limitSetGID(u *meta.User) {
 func (n *node) reclassify(c *meta.Call) {
 	if c.Set&meta.SetMode != 0 {
 		n.mode = c.Mode
+		n.standIn = false
 	}
 	if c.Set&meta.SetGID != 0 && c.GID != n.gid {
 		n.gid = c.GID
@@ -324,9 +340,12 @@ func (m *moment) setAttributes(c *meta.Call, n *node) {
 	rewritten := given(meta.SetContent | meta.SetSize)
 	// These two depend on the node as it was.
 	heedsMtime := n.ownedBy(&c.Caller.User) || n.mtime < c.Mtime && c.Mtime <= now
-	stoodIn := n.isStandIn() || n.mode == 0 && !m.isVersion8()
+	stoodIn := m.isFinishedByMode(n)
 	if n.membership == abandoned && (rewritten || given(meta.SetMode) && stoodIn) || n.membership == closed && rewritten {
 		n.membership = plain
+	}
+	if rewritten || given(meta.SetMode) {
+		n.standIn = false
 	}
 	if rewritten {
 		n.size = c.Size
