@@ -20,12 +20,12 @@ what went wrong. Figures from a "shared" or "busy" machine are good for proporti
 | **Scale** | [full-size](full-size.md), [earlier-scale](earlier-scale.md), [the-stand-in](the-stand-in.md), [sowing](sowing.md), [machines-without-a-node](machines-without-a-node.md), [many-connections](many-connections.md), [dialling-on-use](dialling-on-use.md), [idle-watchers](idle-watchers.md) |
 | **The specification** | [specification](specification.md), [rules-2](rules-2.md), [specification-2](specification-2.md), [moving-to-specification-2](moving-to-specification-2.md), [unlisted-links](unlisted-links.md), [every-link-listed](every-link-listed.md), [moving-to-rules-5](moving-to-rules-5.md), [rules-6](rules-6.md), [moving-to-rules-6](moving-to-rules-6.md), [rules-7](rules-7.md), [rules-8](rules-8.md), [far-cursors](far-cursors.md) |
 | **The variants** | [independence](independence.md), [variant-names](variant-names.md), [testing-plans-and-views](testing-plans-and-views.md), [variant-lsm](variant-lsm.md), [variant-btree](variant-btree.md), [variant-isam](variant-isam.md), [variant-pagelog](variant-pagelog.md), [first-variant-pebble](first-variant-pebble.md), [first-variant-bolt](first-variant-bolt.md), [first-variant-sqlite](first-variant-sqlite.md), [first-variant-badger](first-variant-badger.md) |
-| **The mount** | [mount](mount.md), [mount-speed](mount-speed.md), [mount-against-a-disk](mount-against-a-disk.md), [cache-leases](cache-leases.md), [locks](locks.md), [closing-early](closing-early.md), [one-save](one-save.md), [lists-of-writes](lists-of-writes.md), [an-inode-for-each-version](an-inode-for-each-version.md), [what-a-view-was-shown](what-a-view-was-shown.md), [times-and-failed-saves](times-and-failed-saves.md), [following-moves](following-moves.md), [asking-before-dotdot](asking-before-dotdot.md), [mounting-from-fstab](mounting-from-fstab.md), [a-mount-keeps-its-source](a-mount-keeps-its-source.md), [a-mount-that-hears-no-syncfs](a-mount-that-hears-no-syncfs.md), [linux-checks-on-every-mount](linux-checks-on-every-mount.md), [deposits-in-the-mount](deposits-in-the-mount.md) |
+| **The mount** | [mount](mount.md), [mount-speed](mount-speed.md), [mount-against-a-disk](mount-against-a-disk.md), [cache-leases](cache-leases.md), [locks](locks.md), [closing-early](closing-early.md), [one-save](one-save.md), [lists-of-writes](lists-of-writes.md), [an-inode-for-each-version](an-inode-for-each-version.md), [what-a-view-was-shown](what-a-view-was-shown.md), [times-and-failed-saves](times-and-failed-saves.md), [merging-mtimes](merging-mtimes.md), [following-moves](following-moves.md), [asking-before-dotdot](asking-before-dotdot.md), [mounting-from-fstab](mounting-from-fstab.md), [a-mount-keeps-its-source](a-mount-keeps-its-source.md), [a-mount-that-hears-no-syncfs](a-mount-that-hears-no-syncfs.md), [linux-checks-on-every-mount](linux-checks-on-every-mount.md), [deposits-in-the-mount](deposits-in-the-mount.md) |
 | **The content store** | [one-store](one-store.md), [contents-by-ranges](contents-by-ranges.md), [bucket-faults](bucket-faults.md), [checking-a-copy-of-the-store](checking-a-copy-of-the-store.md) |
 | **The tree commands** | [archive-tools](archive-tools.md), [one-walker](one-walker.md), [going-back](going-back.md), [naming-a-copy](naming-a-copy.md), [put-says-whole](put-says-whole.md), [checking-a-bag](checking-a-bag.md), [verify-findings](verify-findings.md) |
 | **The trash** | [trash](trash.md), [trash-under-load](trash-under-load.md), [undelete](undelete.md), [undelete-and-parts](undelete-and-parts.md), [undelete-and-opened-directories](undelete-and-opened-directories.md), [undelete-and-missing-records](undelete-and-missing-records.md) |
-| **S3 and the audit log** | [s3-front-end](s3-front-end.md), [s3-model](s3-model.md), [the-audit-log](the-audit-log.md) |
-| **Running it** | [warden](warden.md), [a-program-for-the-nodes](a-program-for-the-nodes.md), [deployment](deployment.md), [committed-layouts](committed-layouts.md), [one-host-however-it-is-spelt](one-host-however-it-is-spelt.md), [key-rotation](key-rotation.md), [room-held-in-advance](room-held-in-advance.md), [scheduled-upkeep](scheduled-upkeep.md), [monitoring](monitoring.md), [one-verdict](one-verdict.md), [misleading-output](misleading-output.md), [fullness-in-the-console](fullness-in-the-console.md) |
+| **S3 and the audit log** | [s3-front-end](s3-front-end.md), [s3-model](s3-model.md), [the-audit-log](the-audit-log.md), [promises-of-s3-audit-and-receipts](promises-of-s3-audit-and-receipts.md) |
+| **Running it** | [warden](warden.md), [a-program-for-the-nodes](a-program-for-the-nodes.md), [deployment](deployment.md), [committed-layouts](committed-layouts.md), [one-host-however-it-is-spelt](one-host-however-it-is-spelt.md), [key-rotation](key-rotation.md), [room-held-in-advance](room-held-in-advance.md), [contents-leave-the-reserve](contents-leave-the-reserve.md), [damage-by-its-cause](damage-by-its-cause.md), [scheduled-upkeep](scheduled-upkeep.md), [monitoring](monitoring.md), [one-verdict](one-verdict.md), [misleading-output](misleading-output.md), [fullness-in-the-console](fullness-in-the-console.md) |
 | **Releases and upgrades** | [packaging](packaging.md), [versions](versions.md), [turns](turns.md), [frozen-states](frozen-states.md), [dropping-old-releases](dropping-old-releases.md) |
 | **Backups and recovery** | [backup](backup.md), [cells-side-by-side](cells-side-by-side.md), [one-cut](one-cut.md), [backup-marks](backup-marks.md), [converting-backups](converting-backups.md), [recovery](recovery.md), [undecided-names](undecided-names.md) |
 | **Safe defaults** | [risky-defaults](risky-defaults.md), [risky-defaults-of-the-store](risky-defaults-of-the-store.md), [risky-defaults-of-operations](risky-defaults-of-operations.md), [risky-defaults-of-monitoring](risky-defaults-of-monitoring.md) |

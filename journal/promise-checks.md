@@ -2,6 +2,35 @@
 
 Somebody who wrote none of the product checks it against [the frozen list](../test/blackbox/PROMISES.md). Every run is counted, and none was repeated to get a pass.
 
+## 10 January 2027, commit fdd81a9d
+
+This check came before that day's fixes, and used another list, of 301 promises that an independent reader drew from the manual. **49 held, 22 were broken and 230 were not judged.** The record itself lost no confirmed write, and had no stale read.
+
+| Checker | Checked |
+|---|---|
+| `test/blackbox`, with rules 8 | 1,851,478 answers, about 700,000 of them with the audit log on, through 27 power cuts and 4 recoveries. After one cut the test's own file system was corrupt, and nothing could be read back. |
+| `caches` | 71,230 answers through four mounts |
+| A second one, on three or five machines in network namespaces | 113,425 writes, 95,569 reads and 5,860 leases, through 15 wrong clocks, 5 `trust`s, 7 `admit`s and 14 liars beside a slow machine |
+
+All ran on four cores, which were often starved, and far below the rated load. Liars and wrong clocks came from `bin/faults`, whose clocks do not reach wardens, clients or TLS.
+"Held" means that no clause which the record can judge was broken, so some promises that held have known bugs which were not rerun.
+
+| Broken by | Promises | Since then |
+|---|---|---|
+| New: a slow challenger barred its variant (SB2) | 3 | Open |
+| New: [a leaving gateway let sessions run out](bugs/a-leaving-gateway-let-sessions-run-out.md), and REC4, rerun | 2 | The first is fixed, and REC4 is open |
+| New: [`du` counted a relinked file twice](bugs/du-counted-a-relinked-file-twice.md) | 1 | Fixed |
+| MON1, MON5, MON7, REC2 and REC5, rerun by their scripts | 8 | Fixed, but for MON1a |
+| REC1, met by the record | 3 | Fixed under rules 9 |
+| REC3, met by the record | 1 | Open |
+| The limit P12 | 3 | Stands |
+| One healthy holder was overtaken on starved cores, as F1 admits | 1 | Open |
+
+The checker gained what rules 8 add. A second reading found its new rule for `retention` less strict than the old in two cases, and both were mended. It also accepts a late refusal under rules 7, where it should not; that path was not run. Both selftests were caught.
+
+**S3, the audit log and receipts** were checked against [their own 37 promises](promises-of-s3-audit-and-receipts.md). In 32,056 recorded requests beside kills, pauses and cuts, no write was lost, no read was stale, and the log had no gap. That checker was not tried on planted faults.
+Trials by hand found twelve bugs, SA1 to SA12, one of which lost a confirmed object. Testing of the operator's tools showed fourteen more, SC1 to SC14, about half of them known or suspected.
+
 ## 10 January 2027, release 0.7.0
 
 **No confirmed write was lost, and no new bug was found.** The list gained sixteen promises, for power cuts, S3, the audit log, receipts and rules 8, and the run `rated` checks twelve of them.
