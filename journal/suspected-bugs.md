@@ -85,12 +85,15 @@ The remainders that lose data or answer wrongly are also in [the known issues](.
 - A gateway with no view yet takes the audit log for off, and so lets a user's old client connect for a second or two.
 - A store that crashes a newly installed program at its start, with no bad sector, is blamed on the release. Damage to `cluster.toml`, layouts and the authority was not tried.
 - The stores of a life that has no number, as one that 0.7.0 began, are not set aside, and may stop the cell until they are moved.
+- A store that missed two recoveries is judged only by the last, so rounds that the first gave up may be deleted. The advice to remove a monitor's data folder also removes its `before-recovery-TIME`.
+- Not tried: an abandoned recovery whose new machines have booted, and an import over a machine's folder that still has the note of a life, which names no cluster.
 
 **S3, the audit log and receipts**
 
 - Seen: a key that is issued again with other groups kept its old ones in a running front end, so a user who had left a group still read and wrote.
 - Seen: a user's `mv`, `put` or `get` of a tree that is denied at a lookup leaves no event. A refused `put` is logged under the partial file's name. `history -r` has neither an event nor a gap for a file that is changed through a hard link elsewhere.
 - Seen: in a held vault, a completed upload leaves its `.ledgerline-upload-…` directory.
+- A revocation that was made without the authority's folder, or the `cert issue` of 0.7.0, still keeps the revoked S3 key at the next issue.
 - `x-amz-acl: private` is accepted in a shared bucket, and the object takes the bucket's bits.
 - Lines of two true receipts of one path can be spliced, since nothing ties a receipt's proofs together.
 - A removed part of the log's index is made again only after another event. A front end never dials again after `ErrRolledBack`, and logs no 500 or 503 for one key of a batch delete.
