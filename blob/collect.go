@@ -540,7 +540,7 @@ func isDead(ctx context.Context, c *client.Client, o origin) (bool, error) {
 // fateOf asks about the inode by number, which finds it
 // whatever its names are, and also while it is open with none. A blob that is dead stays so:
 // inode numbers are never used again, and versions only rise. Only a regular file can point at a blob. One
-// that was stored for anything else, as a part of an S3 upload is, lasts as long as that does.
+// that was stored for anything else, as a Part is, lasts as long as that does.
 //
 // Only NotFound says that an inode is gone. Loop says that it exists, too deep to
 // be seen. Any user can move a file there, so that must not stop a collection.

@@ -73,11 +73,11 @@ func (in *inspection) checkAll(ctx context.Context) (err error) {
 	return in.next.sync()
 }
 
-// checkFiles reads the blob of every file that each visits. The path may be empty.
+// checkFiles reads the blob of every file and part that each visits. The path may be empty.
 func (in *inspection) checkFiles(ctx context.Context, each func(ctx context.Context, visit func(file *meta.Attr, path string)) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(inspectWidth)
-	err := each(ctx, func(file *meta.Attr, path string) {
+	check := func(file *meta.Attr, path string) {
 		o, isBlob := blobOf(file)
 		if !isBlob || in.isVerified(o.name) {
 			return
@@ -87,7 +87,13 @@ func (in *inspection) checkFiles(ctx context.Context, each func(ctx context.Cont
 			whose = fmt.Sprintf("%q, inode %d, points at", path, file.Inode)
 		}
 		group.Go(func() error { return in.verifyFile(ctx, o, file, whose) })
+	}
+	var parts partFinder
+	err := each(ctx, func(entry *meta.Attr, path string) {
+		parts.meet(entry)
+		check(entry, path)
 	})
+	parts.each(func(part *meta.Attr) { check(part, "") })
 	return cmp.Or(group.Wait(), err)
 }
 
@@ -285,7 +291,7 @@ func (s *Store) measure(ctx context.Context, o origin) (size uint64, digest meta
 // findOriginals notes the clusters whose blobs the next store has for this one, as checkTree would, but demands none.
 func (in *inspection) findOriginals(ctx context.Context) error {
 	return eachEntry(ctx, in.client, func(e *walk.Entry) error {
-		file := &e.Attr
+		file := contentsOf(&e.Attr)
 		o, isBlob := parseLocator(file.Locator)
 		exposed := in.checkEncrypted(o, fmt.Sprintf("%q points at", e.Path()))
 		if !isBlob || o.inode != file.Inode || in.clusters[o.cluster] && exposed == nil {

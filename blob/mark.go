@@ -120,7 +120,7 @@ func (s *Store) FinishMark(ctx context.Context, m Mark, digest string, each func
 	})
 }
 
-// FinishMarkOf is FinishMark for the backup's files. Their sizes and digests let Assign check a copy of the store by itself.
+// FinishMarkOf is FinishMark for the backup's files and symlinks. Their sizes and digests let Assign check a copy of the store by itself.
 func (s *Store) FinishMarkOf(ctx context.Context, m Mark, digest string, each func(visit func(*meta.Attr)) error) error {
 	list, err := newMarkPart()
 	if err != nil {
@@ -134,7 +134,7 @@ func (s *Store) FinishMarkOf(ctx context.Context, m Mark, digest string, each fu
 	defer sums.file.Close()
 	r := markRecord{Mark: m}
 	r.SHA256 = digest
-	err = each(func(file *meta.Attr) {
+	err = withParts(each, func(file *meta.Attr) {
 		o, isBlob := parseLocator(file.Locator)
 		if !isBlob {
 			return

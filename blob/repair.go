@@ -143,6 +143,15 @@ func (s *Store) RepairAs(ctx context.Context, file, twin *meta.Attr, from *Repli
 	return err
 }
 
+// Mend succeeds if a file's blob is sound, or has been repaired from that of a twin in the same store.
+func (s *Store) Mend(ctx context.Context, file, twin *meta.Attr) error {
+	err := s.Check(ctx, file, nil)
+	if err == nil || IsSilence(err) || errors.Is(err, ErrCold) {
+		return err
+	}
+	return s.RepairAs(ctx, file, twin, &Replica{s})
+}
+
 func (f *folder) replace(_ context.Context, o origin, data *io.SectionReader) error {
 	top, err := os.Stat(f.path)
 	if err != nil {

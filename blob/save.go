@@ -28,13 +28,3 @@ func (s *Store) Save(ctx context.Context, content client.Content, point func() (
 	}
 	return file, err
 }
-
-// Discard spares a collection the removal of contents that were stored for a file which was never pointed at them.
-// The caller has since removed that file, with IfVersion set to file.Version. Contents of any other file or version stay.
-func (s *Store) Discard(ctx context.Context, file *meta.Attr, content client.Content) {
-	o, isBlob := parseLocator(content.Locator)
-	if isBlob && o.cluster == s.cluster && o.inode == file.Inode && o.version == file.Version && file.Nlink == 1 {
-		s.takeUnconfirmed(o.name)
-		tidy(ctx, func(ctx context.Context) error { return removeBlob(ctx, o.name, s.discard) })
-	}
-}

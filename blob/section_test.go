@@ -4,12 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"io"
-	"io/fs"
 	"strings"
 	"testing"
 
 	"ledgerline/blob"
-	"ledgerline/client"
 	"ledgerline/meta"
 )
 
@@ -53,20 +51,4 @@ func TestACertificateThatAllowsRootsGivesThem(t *testing.T) {
 	a, text := newArchive(t, t.TempDir()), largeText(2)
 	front := a.as(meta.Caller{Name: "front", GivesRoots: true, User: meta.User{UID: 7, GID: 7}})
 	a.readsByRanges(front.write("f", text), text)
-}
-
-func TestDiscardSparesContentsThatAFileHasHad(t *testing.T) {
-	a := newArchive(t, t.TempDir())
-	for name, isPointed := range map[string]bool{"used": true, "unused": false} {
-		file := must(a.session.Create(t.Context(), name, 0o644, client.Content{}))
-		content := must(a.Put(t.Context(), file, strings.NewReader("text"), 4))
-		if isPointed {
-			file = a.point(file.Inode, content)
-		}
-		a.Discard(t.Context(), file, content)
-		err := a.CheckPresent(t.Context(), &meta.Attr{Inode: file.Inode, Size: content.Size, Digest: content.Digest, Locator: content.Locator})
-		if isPointed && err != nil || !isPointed && !errors.Is(err, fs.ErrNotExist) {
-			t.Errorf("%s: looking for the blob gave %v", name, err)
-		}
-	}
 }

@@ -175,7 +175,7 @@ func (k *collector) takeExpired(cell int, t *meta.Trashed) bool {
 		k.unread[cell] = t.TrashKey
 		return false
 	}
-	k.takeCandidate(blobOf(&t.Attr))
+	k.takeCandidate(blobOf(contentsOf(&t.Attr)))
 	return true
 }
 

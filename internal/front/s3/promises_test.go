@@ -65,6 +65,10 @@ func TestWhatTheModelLeavesOut(t *testing.T) {
 	t.Run("large objects and parts", s.testLarge)
 	t.Run("pages of any size list a tree in order", s.testPages)
 	t.Run("parts outlast a chmod and a chown of the tree", s.testPartsOutlastChanges)
+	t.Run("parts outlast their upload while a backup names them", s.testPartsOfABackup)
+	t.Run("a repeated write mends a damaged object", s.testRepeatMends)
+	t.Run("metadata goes when another program changes the contents", s.testStaleMetadata)
+	t.Run("an object shows the hold of a directory above it", s.testInheritedHold)
 	t.Run("a directory that is moved to the top has no Object Lock", s.testMovedDirectory)
 	t.Run("a directory with another mode, owner or group is not pruned", s.testChangedDirectories)
 	t.Run("a long copy gives its version", s.testLongCopy)
@@ -272,6 +276,7 @@ func (s *site) storedBytes() (total int) {
 }
 
 func (s *site) testLarge(t *testing.T) {
+	s.command(t, "collect", "--sweep")
 	text, before := randomText(65<<20), s.storedBytes()
 	s.want(t, "", model.Alice, to("PUT large", "", nil))
 	whole := s.want(t, "", model.Alice, to("PUT large/whole", text, nil))
@@ -294,6 +299,7 @@ func (s *site) testLarge(t *testing.T) {
 			t.Errorf("%s %s has other bytes", c.target, c.byteRange)
 		}
 	}
+	s.command(t, "collect", "--sweep")
 	if added := s.storedBytes() - before; added != len(text)+9<<20 {
 		t.Errorf("the store has grown by %d bytes, which is not the two objects", added)
 	}

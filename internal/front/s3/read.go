@@ -111,6 +111,10 @@ func getObject(c *call) (any, error) {
 		purpose = objects.ForContents
 	}
 	b, o, err := c.find(purpose)
+	var lock objects.Lock
+	if err == nil {
+		lock, err = b.LockOn(c.ctx, o)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -136,7 +140,7 @@ func getObject(c *call) (any, error) {
 		utils.StreamResponseBody(c.http, loggedContents{contents, c.bucket + "/" + c.key}, int(s.Size))
 	}
 	c.http.Response().Header.SetContentLength(int(s.Size))
-	c.describe(o)
+	c.describe(o, lock)
 	if s.isPartial {
 		c.status = http.StatusPartialContent
 		c.set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", s.Offset, s.Offset+s.Size-1, o.Size()))
@@ -160,7 +164,7 @@ func (l loggedContents) Read(buffer []byte) (int, error) {
 }
 
 // describe sends only headers that a PUT could have given, since any writer of the file can set its record.
-func (c *call) describe(o *objects.Object) {
+func (c *call) describe(o *objects.Object, lock objects.Lock) {
 	c.set("Content-Type", defaultContentType)
 	for _, name := range keptHeaders {
 		lower := strings.ToLower(name)
@@ -175,7 +179,7 @@ func (c *call) describe(o *objects.Object) {
 		c.set("x-amz-tagging-count", strconv.Itoa(len(o.Tags)))
 	}
 	c.set("Accept-Ranges", "bytes")
-	c.setLock(o.Lock())
+	c.setLock(lock)
 }
 
 func getTags(c *call) (any, error) {

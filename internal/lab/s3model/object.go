@@ -57,10 +57,18 @@ func (m *machine) prepareCopy() Answer {
 	}
 	n.body, n.etag, n.sha256 = from.body, md5Of(from.body), from.sha256
 	if !op.Replace {
-		n.meta, n.tags = from.meta, from.tags
+		n.meta, n.tags = from.shownMeta(), from.tags
 	}
 	m.draft = n
 	return Answer{}
+}
+
+// shownMeta is none while the mount has left other bytes than those that it was written with.
+func (n node) shownMeta() string {
+	if n.recorded.body != n.body {
+		return ""
+	}
+	return n.meta
 }
 
 func (n node) matches(etag string) bool { return n.object && (etag == "*" || etag == n.etag) }
@@ -107,7 +115,7 @@ func (m *machine) named() Answer {
 // repeats says whether an object already is all that the write asks for.
 func (m *machine) repeats(old node) bool {
 	n := m.draft
-	if old.etag != n.etag || old.body != n.body || old.meta != n.meta || old.tags != n.tags || n.hold && !old.hold || m.settling(old) {
+	if old.etag != n.etag || old.body != n.body || old.shownMeta() != n.meta || old.tags != n.tags || n.hold && !old.hold || m.settling(old) {
 		return false
 	}
 	if n.mode != NoRetention {
@@ -130,7 +138,7 @@ func (m *machine) get() Answer {
 	case ranged && first >= end:
 		return no(InvalidRange, "the range has no byte of the object")
 	}
-	a = Answer{ETag: n.etag, Version: m.bucket.versionOf(n), Offset: first, Size: len(n.body), Meta: n.meta}
+	a = Answer{ETag: n.etag, Version: m.bucket.versionOf(n), Offset: first, Size: len(n.body), Meta: n.shownMeta()}
 	if !ranged {
 		a.SHA256 = n.sha256
 	}

@@ -385,7 +385,7 @@ func (r request) read(n *inode) Answer {
 	case ranged && first >= end:
 		return refuse(InvalidRange)
 	}
-	a := Answer{ETag: r.etag(n), Version: r.version(r.b, n), Offset: first, Size: len(n.body), Meta: n.meta}
+	a := Answer{ETag: r.etag(n), Version: r.version(r.b, n), Offset: first, Size: len(n.body), Meta: n.shownMeta()}
 	if r.Kind == Get {
 		a.Body = n.body[first:end]
 	}
@@ -447,7 +447,7 @@ func (r request) readSource(f *inode) Code {
 		f.checksum = from.checksum
 	}
 	if !r.Replace {
-		f.meta, f.tags = from.meta, from.tags
+		f.meta, f.tags = from.shownMeta(), from.tags
 	}
 	return OK
 }
@@ -573,7 +573,7 @@ func (r request) unmet(old *inode) Code {
 }
 
 func (r request) repeated(old, f *inode) bool {
-	same := r.etag(old) == f.summedETag && old.body == f.body && old.meta == f.meta && old.tags == f.tags
+	same := r.etag(old) == f.summedETag && old.body == f.body && old.shownMeta() == f.meta && old.tags == f.tags
 	strict := old.mode >= f.mode && old.until >= f.until
 	if f.mode == NoRetention && r.b.Mode != NoRetention {
 		strict = old.mode >= r.b.Mode && old.until > r.now
@@ -811,4 +811,11 @@ func (r request) move() Code {
 	r.link(dir, name, n)
 	r.stamp(n)
 	return OK
+}
+
+func (n inode) shownMeta() string {
+	if n.summed == n.body {
+		return n.meta
+	}
+	return ""
 }

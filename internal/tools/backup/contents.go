@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"io"
+	"slices"
 
 	"ledgerline/internal/core/backup/format"
 	"ledgerline/internal/core/record"
@@ -10,13 +11,24 @@ import (
 )
 
 // Contents visits every file with a locator in a backup that Export has written, and those that its trash can still bring back.
+// Like Census it also visits the symlinks in the tree, which lead to the parts of uploads (blob.Part).
 func (j Job) Contents(ctx context.Context, file *io.SectionReader, visit func(*meta.Attr)) error {
+	var cells []string
+	visitGlobal := func(entry *meta.Attr) {
+		entry.Inode = meta.InCell(len(cells)-1, entry.Inode)
+		visit(entry)
+	}
 	_, err := j.read(ctx, file, "marking", func(cell *format.Cell, records record.Batch, _ int64) error {
+		if !slices.Contains(cells, cell.Name) {
+			cells = append(cells, cell.Name)
+		}
 		for c := range records.All() {
 			if c.Key[0] == trashTable && keyNumber(c.Key) > cell.LeaseMillis {
-				visitContents((&decoder{left: c.Value}).trashed().node, visit)
+				if n := decodeNode((&decoder{left: c.Value}).trashed().node); n.Locator != "" {
+					visitGlobal(&n.Attr)
+				}
 			} else if holdsNode(c.Key[0], c.Value) {
-				visitContents(c.Value, visit)
+				visitContents(c.Value, visitGlobal)
 			}
 		}
 		return nil
@@ -42,7 +54,7 @@ func (j Job) Census(ctx context.Context, cell Live, visit func(*meta.Attr)) erro
 
 func visitContents(node []byte, visit func(*meta.Attr)) {
 	n := decodeNode(node)
-	if n.Locator != "" {
+	if n.Locator != "" || n.Type == meta.TypeSymlink {
 		visit(&n.Attr)
 	}
 }

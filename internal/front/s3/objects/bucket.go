@@ -126,6 +126,10 @@ func (b *Bucket) checkOwner() error {
 }
 
 func (b *Bucket) readSettings(ctx context.Context) error {
+	err := b.checkRules(ctx, b.dir.Inode)
+	if err != nil {
+		return err
+	}
 	usage, err := b.read(ctx, &meta.Request{Op: meta.OpUsage, At: b.dir.Inode})
 	if err != nil {
 		return err

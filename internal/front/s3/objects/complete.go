@@ -133,8 +133,7 @@ func (j *joinedParts) Read(buffer []byte) (count int, err error) {
 		case len(j.parts) == 0:
 			return 0, io.EOF
 		default:
-			c := j.parts[0].Content
-			j.open, err = j.user.store.Section(j.ctx, &meta.Attr{Inode: j.parts[0].Anchor, Size: c.Size, Digest: c.Digest, Locator: c.Locator}, 0, int64(c.Size))
+			j.open, err = j.user.store.Section(j.ctx, j.parts[0].File(), 0, int64(j.parts[0].Content.Size))
 			j.parts = j.parts[1:]
 		}
 		if err == io.EOF {

@@ -76,7 +76,7 @@ func (b *Bucket) addLock(rename *meta.Request, key string, asked Lock) {
 }
 
 func (b *Bucket) isLockedAsAsked(o *Object, asked Lock) bool {
-	has := o.Lock()
+	has := o.ownLock()
 	switch {
 	case asked.Hold && !slices.Contains(o.file.Holds, holdName):
 		return false
@@ -103,7 +103,22 @@ func (b *Bucket) LockOf(ctx context.Context, key, version string) (Lock, error) 
 	if err != nil {
 		return Lock{}, err
 	}
-	return o.Lock(), nil
+	return b.LockOn(ctx, o)
+}
+
+// LockOn returns what the cell enforces. In a vault that includes the holds of the directories above.
+func (b *Bucket) LockOn(ctx context.Context, o *Object) (Lock, error) {
+	lock := o.ownLock()
+	mayBeInVault := b.vault.Inode != 0 || o.file.Parent != b.dir.Inode
+	if lock.Hold || !b.Locks || !mayBeInVault || IsDirectory(o.Key) {
+		return lock, nil
+	}
+	above, err := b.client.InheritedHolds(ctx, &o.file)
+	if is(err, meta.NotFound) { // its directory has been removed since, so nothing held it
+		return lock, nil
+	}
+	lock.Hold = len(above) > 0
+	return lock, err
 }
 
 // Retain sets an object's retention. The cell lets one that is in force only grow, unless an operator bypasses governance.

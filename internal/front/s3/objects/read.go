@@ -40,8 +40,8 @@ func (o *Object) Modified() time.Time {
 // Owner is its uid.
 func (o *Object) Owner() uint32 { return o.file.UID }
 
-// Lock is what the cell enforces. Any hold counts.
-func (o *Object) Lock() Lock {
+// ownLock leaves out the holds of the directories above. Any hold counts.
+func (o *Object) ownLock() Lock {
 	return Lock{Retention{o.file.RetainMode, time.Unix(0, o.file.RetainUntil).UTC()}, len(o.file.Holds) > 0}
 }
 
@@ -72,6 +72,9 @@ func (e *entry) isImplicit() bool {
 
 func (b *Bucket) objectOf(key string, file *meta.Attr, r record) *Object {
 	o := &Object{Key: key, Sums: r.sumsFor(file), Description: r.Description, file: *file, record: r}
+	if !r.describes(file) {
+		o.Headers = nil // tools keep sums and times of the contents there
+	}
 	if b.Locks && file.Type == meta.TypeFile {
 		o.Version = strconv.FormatUint(file.Inode, 10)
 	}

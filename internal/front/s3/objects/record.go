@@ -83,7 +83,7 @@ type Sums struct {
 
 // record is stored as a line with the fingerprint and the ETag, and then a query.
 type record struct {
-	// fingerprint is that of the contents which the sums describe. Other programs change contents, and leave the record.
+	// fingerprint is that of the contents which the sums and headers describe. Other programs change contents, and leave the record.
 	fingerprint string
 	Sums
 	Description
@@ -131,15 +131,18 @@ func (r record) xattrs() []meta.Xattr {
 
 // sumsFor returns the record's if they still describe a file. Otherwise the ETag's ending tells tools that it is no MD5.
 func (r record) sumsFor(file *meta.Attr) Sums {
-	size := sizeOf(file)
-	fingerprint := fingerprintOf(uint64(size), file.Digest)
 	switch {
-	case r.fingerprint == fingerprint:
+	case r.describes(file):
 		return r.Sums
-	case size == 0:
+	case sizeOf(file) == 0:
 		return Sums{ETag: emptyETag}
 	}
-	return Sums{ETag: fingerprint + "-1"}
+	return Sums{ETag: fingerprintOf(file.Size, file.Digest) + "-1"}
+}
+
+// describes reports whether a file still has the contents that the record was written for.
+func (r record) describes(file *meta.Attr) bool {
+	return r.fingerprint == fingerprintOf(uint64(sizeOf(file)), file.Digest)
 }
 
 func fingerprintOf(size uint64, digest meta.Digest) string {

@@ -40,6 +40,7 @@ var (
 	errBusy          = s3err.GetAPIError(s3err.ErrSlowDown)
 	errNoLocks       = BadRequest("InvalidRequest", "The bucket was made without Object Lock, or the key is a directory's.")
 	errPastDate      = BadRequest("InvalidArgument", "The retention's date is past.")
+	errOlderRules    = refusal(http.StatusServiceUnavailable, "ServiceUnavailable", "S3 needs rules 9. An administrator must run `ledgerline switch-rules 9`.")
 	errClash         = badState("A key is a path, so a and a/b cannot both be objects.")
 )
 

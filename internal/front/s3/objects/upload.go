@@ -14,15 +14,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"ledgerline/client"
+	"ledgerline/blob"
 	"ledgerline/client/archive"
 	"ledgerline/internal/core/access"
 	"ledgerline/meta"
 )
 
-// An upload is a hidden directory at the top of its bucket, which lasts while it has its record. Each part is a blob that
-// was stored for a symlink there, its anchor. No collection takes that blob while the anchor exists, and since
-// the anchor never points at it, it never enters the trash. A symlink with the part's number says which blob that is.
+// An upload is a hidden directory at the top of its bucket, which lasts while it has its record. Each of its parts is a blob.Part,
+// whose anchor and note are there. The note is named by the part's number.
 const (
 	uploadPrefix = archive.UploadPrefix
 	uploadXattr  = "user.s3.upload"
@@ -65,8 +64,7 @@ type Part struct {
 	Modified time.Time `json:"-"`
 	ETag     string
 	Checksum Checksum
-	Content  client.Content
-	Anchor   uint64
+	blob.Part
 }
 
 func (u *Upload) encode() string {
@@ -230,27 +228,45 @@ func (u *Upload) PutPart(ctx context.Context, number int, body *Body) (*Part, er
 		return nil, err
 	}
 	name := anchorPrefix + randomHex(8)
-	anchor, err := b.write(ctx, &meta.Request{Op: meta.OpSymlink, Flags: meta.Abandon, At: u.inode, Path: name, Value: "nothing", As: b.maker()})
+	anchor, err := b.write(ctx, &meta.Request{Op: meta.OpSymlink, Flags: meta.Abandon, At: u.inode, Path: name, Value: blob.AnchorText, As: b.maker()})
 	if err != nil {
 		return nil, u.endedOr(ctx, err)
 	}
-	content, err := b.storeBody(ctx, &anchor.Attr, body)
+	part, err := u.notePart(ctx, name+".new", anchor.Attr.Inode, body)
 	if err != nil {
 		b.write(ctx, &meta.Request{Op: meta.OpUnlink, At: u.inode, Path: name}) // or else it goes with the upload
-		return nil, err
+		return nil, u.endedOr(ctx, err)
 	}
-	part := &Part{Number: number, Modified: time.Now().UTC(), ETag: body.sums.ETag, Checksum: body.sums.Checksum, Content: content, Anchor: anchor.Attr.Inode}
-	text, err := json.Marshal(part)
-	if err != nil {
-		return nil, err
-	}
-	_, err = b.writeInOrder(ctx,
-		&meta.Request{Op: meta.OpSymlink, Flags: meta.Abandon, At: u.inode, Path: name + ".new", Value: string(text), As: b.maker()},
-		&meta.Request{Op: meta.OpRename, At: u.inode, Path: name + ".new", ToAt: u.inode, ToPath: fmt.Sprintf("%s%05d", partPrefix, number)})
+	part.Number = number
+	_, err = b.write(ctx, &meta.Request{Op: meta.OpRename, At: u.inode, Path: name + ".new", ToAt: u.inode, ToPath: fmt.Sprintf("%s%05d", partPrefix, number)})
 	if err != nil {
 		return nil, u.endedOr(ctx, err)
 	}
 	return part, nil
+}
+
+// notePart saves a part under a name that is not yet its number, so that it replaces none unless the store has it.
+func (u *Upload) notePart(ctx context.Context, name string, anchor uint64, body *Body) (*Part, error) {
+	b := u.bucket
+	content, err := b.storeBody(ctx, blob.ForPart(anchor), body)
+	if err != nil {
+		return nil, err
+	}
+	part := &Part{Modified: time.Now().UTC(), ETag: body.sums.ETag, Checksum: body.sums.Checksum, Part: blob.Part{Content: content, Anchor: anchor}}
+	text, err := json.Marshal(part)
+	if err != nil {
+		return nil, err
+	}
+	_, err = b.store.Save(ctx, content, func() (*meta.Attr, error) {
+		note, err := b.write(ctx, &meta.Request{Op: meta.OpSymlink, Flags: meta.Abandon, At: u.inode, Path: name, Value: string(text), As: b.maker()})
+		if err != nil {
+			return nil, err
+		}
+		saved := part.File()
+		saved.Ctime = note.Attr.Ctime
+		return saved, nil
+	})
+	return part, err
 }
 
 // CopyPart is PutPart for a range of an object.
@@ -305,24 +321,17 @@ func (u *Upload) Abort(ctx context.Context) error {
 	return err
 }
 
-// clearUpload removes an upload's directory, and the blobs of its parts. A collection takes those that it misses.
+// clearUpload removes an upload's directory. It leaves the blobs of its parts to a collection, since a backup may name them.
 func (u *User) clearUpload(ctx context.Context, parent uint64, name string, inode uint64) error {
-	parts, entries, err := u.readParts(ctx, inode)
+	_, entries, err := u.readParts(ctx, inode)
 	if err != nil {
 		return err
-	}
-	contents := map[uint64]client.Content{}
-	for _, part := range parts {
-		contents[part.Anchor] = part.Content
 	}
 	var running errgroup.Group
 	running.SetLimit(atOnce)
 	for _, e := range entries {
 		running.Go(func() error {
 			_, err := u.write(ctx, &meta.Request{Op: meta.OpUnlink, At: inode, Path: e.Name, IfInode: e.Attr.Inode, IfVersion: e.Attr.Version})
-			if err == nil {
-				u.store.Discard(ctx, &e.Attr, contents[e.Attr.Inode])
-			}
 			return err
 		})
 	}

@@ -6,6 +6,7 @@ package objects
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -29,6 +30,8 @@ type User struct {
 	store  *blob.Store
 	// longestTerm is the cell's, which no request reads. The cell refuses a longer retention in any case, but only when the object is named.
 	longestTerm time.Duration
+	// hasRules has the index of each cell that is known to follow rules 9 or later.
+	hasRules sync.Map
 
 	mu      sync.Mutex
 	session *client.Session
@@ -42,12 +45,36 @@ func Dial(ctx context.Context, config *client.Config, storeAddress string, longe
 	if err != nil {
 		return nil, err
 	}
-	store, err := blob.Open(ctx, c, storeAddress)
+	u := &User{client: c, longestTerm: longestTerm, buckets: map[string]*Bucket{}}
+	err = u.checkRules(ctx, meta.Root)
+	if err == nil {
+		u.store, err = blob.Open(ctx, c, storeAddress)
+	}
 	if err != nil {
 		c.Close()
 		return nil, err
 	}
-	return &User{client: c, store: store, longestTerm: longestTerm, buckets: map[string]*Bucket{}}, nil
+	return u, nil
+}
+
+// checkRules refuses an inode's cell before rules 9, since that may have gateways which take no piece hashes from a front end.
+func (u *User) checkRules(ctx context.Context, inode uint64) error {
+	_, isKnown := u.hasRules.Load(meta.CellOf(inode))
+	if isKnown {
+		return nil
+	}
+	cell, err := u.client.Admin(u.client.CellOf(inode))
+	if err != nil {
+		return err
+	}
+	_, err = cell.Do(ctx, &meta.Request{Op: meta.OpAudit}) // a read that older rules lack
+	if errors.Is(err, client.ErrOlderRules) {
+		return errOlderRules
+	}
+	if err == nil {
+		u.hasRules.Store(meta.CellOf(inode), true)
+	}
+	return err
 }
 
 // Close fails the requests that are under way.

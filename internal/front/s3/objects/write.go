@@ -77,8 +77,8 @@ func (u *User) checkStillThere(ctx context.Context, bucket uint64) error {
 	return err
 }
 
-// draft is an object under its partial name. A small one takes two turns of voted writes: one makes it with its
-// record, and the other points it at its blob and names it.
+// draft is an object under its partial name. A small one takes three turns of voted writes: one makes it with its
+// record, one points it at its blob, and the last names it once the store has confirmed that blob.
 type draft struct {
 	*Bucket
 	Write
@@ -148,37 +148,34 @@ func (d *draft) fill(ctx context.Context) (_ *Object, err error) {
 	if d.content.Size == 0 {
 		return d.name(ctx)
 	}
-	writes := []*meta.Request{{
-		Op: meta.OpSetAttr, Flags: meta.Abandon | meta.Created, At: d.Bucket.dir.Inode, Path: d.partial, IfInode: d.file.Inode, IfVersion: d.file.Version,
-		Set: meta.SetContent, Size: d.content.Size, Digest: d.content.Digest, Value: d.content.Locator, As: d.maker(),
-	}}
-	// A rename that comes too early fails, since it gives the size and digest.
-	namesAtOnce := d.body.isSmall() && d.IfMatch == ""
-	if namesAtOnce {
-		writes = append(writes, d.rename(nil, d.IfAbsent || d.guards(d.Key)))
-	}
-	var outcomes []client.Outcome
 	saved, err := d.store.Save(ctx, d.content, func() (*meta.Attr, error) {
-		outcomes = d.writeTogether(ctx, writes...)
-		if outcomes[0].Err != nil {
-			return nil, outcomes[0].Err
+		reply, err := d.write(ctx, &meta.Request{
+			Op: meta.OpSetAttr, Flags: meta.Abandon | meta.Created, At: d.Bucket.dir.Inode, Path: d.partial, IfInode: d.file.Inode, IfVersion: d.file.Version,
+			Set: meta.SetContent, Size: d.content.Size, Digest: d.content.Digest, Value: d.content.Locator, As: d.maker(),
+		})
+		if err != nil {
+			return nil, err
 		}
-		return &outcomes[0].Reply.Attr, nil
+		return &reply.Attr, nil
 	})
 	if err != nil {
 		return nil, sweptOr(err)
 	}
 	d.file = saved
-	switch {
-	case namesAtOnce && outcomes[1].Err == nil:
-		return d.objectOf(d.Key, d.file, d.record), nil
-	case namesAtOnce && errors.Is(outcomes[1].Err, meta.OutcomeUnknown):
-		return nil, outcomes[1].Err
-	case !d.body.isSmall():
+	if !d.body.isSmall() {
 		_, err = d.writeInOrder(ctx, d.describe(fingerprintOf(d.content.Size, d.content.Digest))...)
 	}
 	if err != nil {
 		return nil, sweptOr(err)
+	}
+	if d.IfMatch == "" { // most writes need no look at what has the key
+		_, err = d.write(ctx, d.rename(nil, d.IfAbsent || d.guards(d.Key)))
+		if err == nil {
+			return d.objectOf(d.Key, d.file, d.record), nil
+		}
+		if errors.Is(err, meta.OutcomeUnknown) {
+			return nil, err
+		}
 	}
 	return d.name(ctx)
 }
@@ -234,7 +231,7 @@ func (d *draft) name(ctx context.Context) (*Object, error) {
 		case err != nil:
 			return nil, err
 		case old != nil && d.guards(d.Key) && d.repeats(old):
-			return old, nil
+			return old, d.mend(ctx, old)
 		case old != nil && d.guards(d.Key):
 			return nil, Denied("In a bucket with Object Lock a key is written once.")
 		case !dependsOnOld:
@@ -268,6 +265,17 @@ func (w Write) checkConditions(old *Object) error {
 func (d *draft) repeats(old *Object) bool {
 	sameBytes := fingerprintOf(old.file.Size, old.file.Digest) == d.record.fingerprint && old.ETag == d.record.ETag
 	return sameBytes && old.Description.equal(d.Description) && d.isLockedAsAsked(old, d.Lock)
+}
+
+// mend comes before a repeated write is confirmed, since its writer may then give up her copy.
+func (d *draft) mend(ctx context.Context, old *Object) error {
+	sound := *d.file
+	sound.Locator = d.content.Locator // the reply may have withheld it
+	err := d.store.Mend(ctx, &old.file, &sound)
+	if err != nil {
+		return fmt.Errorf("the object that this write repeats cannot be read or mended; see `ledgerline verify`: %v", err) // no code of it is about this write
+	}
+	return nil
 }
 
 // Source is an object that is read, with its bucket.
