@@ -68,8 +68,9 @@ func (s *search) findStaysIn(ctx context.Context, v *view) error {
 		if e.Kind == meta.EventMovedTo {
 			moves = append(moves, move{e.Number, from, strings.Clone(pathOf(e))})
 		}
+		_, isOnTheWay := s.homes[e.Inode]
 		switch {
-		case !s.inodes[e.Inode] || e.Directory == 0:
+		case !isOnTheWay && !s.inodes[e.Inode] || e.Directory == 0:
 		case e.Kind == meta.EventRemoved:
 			seen[e.Inode] = stay{strings.Clone(pathOf(e)), e.Number - 1, e.Number - 1}
 		default:
@@ -79,8 +80,11 @@ func (s *search) findStaysIn(ctx context.Context, v *view) error {
 	if err != nil {
 		return err
 	}
-	for inode, sighting := range seen {
-		s.stays = append(s.stays, staysAround(sighting.path, sighting.first, inode, sighting.last, moves)...)
+	for inode := range s.inodes {
+		sighting, isSeen := s.sightingOf(inode, seen)
+		if isSeen && meta.CellOf(inode) == v.cell && !slices.Contains(s.files, inode) {
+			s.stays = append(s.stays, staysAround(sighting.path, sighting.first, inode, sighting.last, moves)...)
+		}
 	}
 	if s.live == nil || s.live.Type != meta.TypeDirectory || meta.CellOf(s.live.Inode) != v.cell {
 		return nil
@@ -88,6 +92,24 @@ func (s *search) findStaysIn(ctx context.Context, v *view) error {
 	now, err := v.segments.bulk.Client().PathOf(ctx, s.live.Inode)
 	s.stays = append(s.stays, staysAround(now, math.MaxUint64, s.live.Inode, math.MaxUint64, moves)...)
 	return err
+}
+
+// sightingOf also finds a directory that only an inventory shows. That has never moved by itself, so it goes with the one above.
+func (s *search) sightingOf(inode uint64, seen map[uint64]stay) (stay, bool) {
+	below := ""
+	for range len(s.homes) + 1 {
+		sighting, isSeen := seen[inode]
+		if inode == meta.Root {
+			sighting, isSeen = stay{last: math.MaxUint64}, true
+		}
+		if isSeen {
+			sighting.path += below
+			return sighting, true
+		}
+		home := s.homes[inode]
+		inode, below = home.Directory, "/"+home.Name+below
+	}
+	return stay{}, false
 }
 
 // staysAround returns those of a directory that had a path after the write seenAt, and lived from one write to another.

@@ -35,6 +35,10 @@ type search struct {
 	// inodes have been at the path, and places are the ways to name it from the directories above.
 	inodes map[uint64]bool
 	places map[meta.Place]bool
+	// tenures say when each of the inodes had the path, as far as that has been followed.
+	tenures map[uint64][]tenure
+	// homes has a place of each inode that has had the path, or a path above it.
+	homes map[uint64]meta.Place
 	// files are those of the inodes that are known to be no directories.
 	files []uint64
 	// live is what has the path now, or nil.
@@ -61,6 +65,7 @@ func (l *Log) History(ctx context.Context, q Query, visit func(*Record) error) (
 		return err
 	}
 	s := &search{Query: q, inodes: map[uint64]bool{meta.Root: true}, places: map[meta.Place]bool{}}
+	s.tenures, s.homes = map[uint64][]tenure{meta.Root: {always}}, map[uint64]meta.Place{}
 	defer s.close()
 	s.views, err = l.views(ctx, true)
 	for i := 0; err == nil && i < len(names); i++ {
@@ -165,29 +170,42 @@ func (v *view) scan(ctx context.Context, numbers []uint64, visit func(*page.Even
 	return nil
 }
 
-// descend replaces the search's inodes by those that have had a name in any of them. Live has it now, unless that is nil.
+// descend replaces the search's inodes by those that have had a name in one of them while that had its path. Live has it now, unless that is nil.
 func (s *search) descend(ctx context.Context, name string, live *meta.Attr) error {
 	var keys []key
 	for directory := range s.inodes {
 		keys = append(keys, placeKey(meta.Place{Directory: directory, Name: name}))
 	}
-	directories, forwards := s.inodes, map[uint64]bool{}
-	s.inodes, s.files, s.live = map[uint64]bool{}, nil, live
-	add := func(inode uint64, kind meta.Type) {
-		if kind != meta.TypeDirectory && kind != 0 {
-			s.files = append(s.files, inode)
-		}
-		s.inodes[inode] = true
-	}
+	type naming struct{ directory, inode uint64 }
+	signs, kinds, forwards := map[naming][]sign{}, map[uint64]meta.Type{}, map[uint64]bool{}
 	err := s.scan(ctx, keys, func(e *page.Event) {
-		if e.Inode != 0 && directories[e.Directory] && placeOf(e).Name == name {
-			add(e.Inode, e.Image.Type)
+		if e.Inode != 0 && s.inodes[e.Directory] && placeOf(e).Name == name {
+			l := naming{e.Directory, e.Inode}
+			signs[l] = append(signs[l], signOf(e))
+			kinds[e.Inode] = max(kinds[e.Inode], e.Image.Type)
 			forwards[e.Inode] = forwards[e.Inode] || isForward(e)
 		}
 	})
-	maps.DeleteFunc(s.inodes, func(inode uint64, _ bool) bool { return forwards[inode] })
+	tenures := map[uint64][]tenure{}
+	for l, all := range signs {
+		had := overlaps(s.tenures[l.directory], tenuresOf(all))
+		if len(had) > 0 && !forwards[l.inode] {
+			tenures[l.inode] = append(tenures[l.inode], had...)
+			s.homes[l.inode] = meta.Place{Directory: l.directory, Name: name}
+		}
+	}
 	if live != nil {
-		add(live.Inode, live.Type)
+		kinds[live.Inode] = live.Type
+		if !slices.ContainsFunc(tenures[live.Inode], func(t tenure) bool { return t.to == always.to }) {
+			tenures[live.Inode] = []tenure{always} // the log does not show how it came there
+		}
+	}
+	s.inodes, s.tenures, s.files, s.live = map[uint64]bool{}, tenures, nil, live
+	for inode := range tenures {
+		s.inodes[inode] = true
+		if kinds[inode] != meta.TypeDirectory && kinds[inode] != 0 {
+			s.files = append(s.files, inode)
+		}
 	}
 	return err
 }

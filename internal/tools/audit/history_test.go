@@ -38,17 +38,15 @@ func TestAHistoryFollowsRenamesAndOutlivesTheFile(t *testing.T) {
 	}
 	check := func() {
 		t.Helper()
-		for _, path := range []string{"/d/draft", "d/deed", "/e/deed", "/e/draft"} {
+		for _, path := range []string{"/d/draft", "d/deed", "/e/deed"} {
 			r.expectHistory(audit.Query{Path: path}, life...)
 		}
 		r.expectHistory(audit.Query{Path: "/d", User: "root", Beneath: true}, life[3], life[5])
 		r.expectHistory(audit.Query{Path: "/e/deed", Since: time.Now().Add(time.Hour)})
 		r.expectHistory(audit.Query{Path: "/e"}, "ada mkdir /d", life[0], "ada create /d/other", life[2], life[4], "ada rename /d /e",
 			"ada rename /e/other /e/last", life[6], "ada unlink /e/last", "ada rmdir /e")
-		err := r.log.History(r.Context(), audit.Query{Path: "/e/never"}, func(*audit.Record) error { return nil })
-		if !errors.Is(err, meta.NotFound) {
-			t.Errorf("a path that nothing ever had gives %v", err)
-		}
+		r.expectNoHistory("/e/never")
+		r.expectNoHistory("/e/draft")
 	}
 	check()
 	stop := r.archiver()
@@ -218,4 +216,38 @@ func TestASegmentThatWasAwayWhenItWasIndexedIsSearched(t *testing.T) {
 	stop()
 	moveAll(".away", "")
 	r.expectHistory(audit.Query{Path: "f"}, "ada create /f", "ada unlink /f")
+}
+
+func (r *rig) expectNoHistory(path string) {
+	r.Helper()
+	err := r.log.History(r.Context(), audit.Query{Path: path}, func(*audit.Record) error { return nil })
+	if !errors.Is(err, meta.NotFound) {
+		r.Errorf("%s, which nothing ever had, gives %v", path, err)
+	}
+}
+
+func TestANameCountsOnlyWhileItsDirectoryHasThePath(t *testing.T) {
+	r := newRig(t, 1)
+	r.start()
+	r.act("mkdir in", "rename in batch", "create batch/later", "mkdir x", "create x/earlier", "unlink x/earlier", "create x/kept", "rename x in")
+	r.expectNoHistory("/in/later")
+	r.expectNoHistory("/in/earlier")
+	r.act("exchange in batch", "unlink in/later")
+	for _, path := range []string{"/in/later", "/in/kept", "/x/earlier"} {
+		if got := r.history(audit.Query{Path: path}); !strings.Contains(got, "ada create") {
+			t.Errorf("the history of %s is\n%s", path, got)
+		}
+	}
+}
+
+func TestATreesHistoryFollowsADirectoryThatOnlyTheInventoryShows(t *testing.T) {
+	r := newRig(t, 1)
+	r.act("mkdir a", "mkdir a/b", "mkdir a/b/c", "mkdir a/b/c/d", "create a/b/c/d/f")
+	r.start()
+	r.archiver()
+	gatewaytest.Eventually(t, "the inventory is taken", func() bool { return len(r.names(audit.Top+"/log/_inventory")) > 0 })
+	r.act("rename a z", "unlink z/b/c/d/f")
+	for _, path := range []string{"/a/b", "/a/b/c"} {
+		r.expectHistory(audit.Query{Path: path, Beneath: true, User: "ada"}, beginning, "ada unlink /z/b/c/d/f")
+	}
 }
