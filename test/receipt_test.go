@@ -40,6 +40,20 @@ func TestAReceiptProvesADeposit(t *testing.T) {
 
 	text, err := os.ReadFile(receipt)
 	setUp(t, err)
+
+	c.admin.run("hold", "case", "/deeds")
+	ada.run("put", filepath.Join(local, "tree", "0"), "/deeds/1871/0", "--receipt", receipt)
+	if printed, err = runAs("", check...); !strings.Contains(printed, "proven: /deeds, hold case\n") {
+		t.Errorf("a receipt beneath a hold gives %v: %s", err, printed)
+	}
+
+	c.admin.run("mkdir", "/above")
+	c.admin.run("vault", "create", "/above/vault", "--mode", "compliance", "--period", "1h", "--settle", "1h")
+	setUp(t, errors.Join(os.MkdirAll(local+"/above/vault", 0o755), os.WriteFile(local+"/above/vault/page", []byte("text"), 0o644)))
+	if printed, err = runAs(c.Config(), "put", local+"/above", "/above", "--receipt", receipt); !strings.Contains(printed, "had not settled") {
+		t.Errorf("a deposit above a vault gives %v: %s", err, printed)
+	}
+
 	setUp(t, os.WriteFile(receipt, []byte(strings.Replace(string(text), "compliance", "governance", 1)), 0o644))
 	printed, err = runAs("", check...)
 	if err == nil || strings.Contains(printed, "proven") {

@@ -59,43 +59,62 @@ func saveReceipt(in *invocation, r *report, file, remote string, sent *evidence.
 	if err != nil {
 		return err
 	}
-	_, vault, err := in.Usage(in.ctx, whole)
-	if err != nil && top.Type != meta.TypeSymlink {
-		return err
-	}
-	unlocked := 0
-	settling := time.Duration(vault.SettleMillis) * time.Millisecond
+	var waiting unsettled
 	take := func(awaitsLocks bool) error {
-		unlocked = 0
+		waiting = unsettled{in: in}
 		return writeWhole(file, func(to io.Writer) error {
 			compare, unproven := sent.Compare(whole)
 			err := evidence.TakeReceipt(in.ctx, in.Client, trust, top.Inode, whole, to, func(d *evidence.Deposited) {
 				compare(d)
-				if vault.Mode != 0 && d.Type != archive.TypeNames[meta.TypeDirectory] && d.RetainMode == "" {
-					unlocked++
-				}
+				waiting.add(d)
 			})
-			err = cmp.Or(err, unproven())
-			if err == nil && awaitsLocks && unlocked > 0 {
+			err = cmp.Or(err, unproven(), waiting.err)
+			if err == nil && awaitsLocks && waiting.files > 0 && waiting.longest <= receiptPatience {
 				return errTakenAgain
 			}
 			return err
 		})
 	}
-	err = take(settling <= receiptPatience)
+	err = take(true)
 	if errors.Is(err, errTakenAgain) {
-		r.note(fmt.Sprintf("waiting %v, so that the receipt shows the files locked", settling))
+		r.note(fmt.Sprintf("waiting %v, so that the receipt shows the files locked", waiting.longest))
 		select {
-		case <-time.After(settling + 2*meta.GraceMillis*time.Millisecond):
+		case <-time.After(waiting.longest + 2*meta.GraceMillis*time.Millisecond):
 			err = take(false)
 		case <-in.ctx.Done():
 			err = in.ctx.Err()
 		}
 	}
-	if err == nil && unlocked > 0 {
-		r.warn("files that had not settled, and have no retention in the receipt: %d; run the command again after %v", unlocked, settling)
+	if err == nil && waiting.files > 0 {
+		r.warn("files that had not settled, and have no retention in the receipt: %d; run the command again after %v", waiting.files, waiting.longest)
 	}
 	return err
+}
+
+// unsettled counts the files of a receipt that a vault has yet to lock, wherever that vault is.
+type unsettled struct {
+	in    *invocation
+	files int
+	// longest is the settling time of the slowest of their vaults.
+	longest time.Duration
+	err     error
+	// vault is that of directory. A receipt has a directory's entries together.
+	directory string
+	vault     meta.Vault
+}
+
+func (u *unsettled) add(d *evidence.Deposited) {
+	if d.Type == archive.TypeNames[meta.TypeDirectory] || d.RetainMode != "" || u.err != nil {
+		return
+	}
+	if directory := path.Dir(d.Path); directory != u.directory && directory != "/" { // the root is no vault
+		u.directory = directory
+		_, u.vault, u.err = u.in.Usage(u.in.ctx, directory)
+	}
+	if u.vault.Mode != 0 {
+		u.files++
+		u.longest = max(u.longest, time.Duration(u.vault.SettleMillis)*time.Millisecond)
+	}
 }
 
 // plainPath returns what is at a path, and the path that leads there through no symlink.
@@ -166,6 +185,9 @@ func checkReceipt(out *printer, trust pki.Trust, file io.ReadSeeker) error {
 		}
 		if d.RetainMode != "" {
 			text += fmt.Sprintf(", %s until %s", d.RetainMode, d.RetainUntil.Format(time.RFC3339))
+		}
+		for _, hold := range d.Holds {
+			text += ", hold " + printable(hold)
 		}
 		_ = out.record(d, text) // Flush reports a failure
 	})

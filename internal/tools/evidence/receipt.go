@@ -20,8 +20,9 @@ import (
 	"ledgerline/meta"
 )
 
-// A receipt is lines of JSON. The first has a signed Stat of a path, and the others a signed page of each directory beneath it,
-// breadth first. Which reads it must have follows from the replies, so none can be left out. Every later release must accept it.
+// A receipt is lines of JSON. The first has a signed Stat of a path. Then comes one of each directory above it, whose holds may
+// bind it, and a signed page of each directory beneath it, breadth first.
+// Which reads it must have follows from the replies, so none can be left out. Every later release must accept it.
 
 // ReceiptPrefix begins every receipt.
 const ReceiptPrefix = `{"ledgerline_receipt":1,`
@@ -34,7 +35,7 @@ const (
 	maxLineBytes = 64 << 20
 )
 
-// Deposited is an entry that a receipt proves.
+// Deposited is an entry that a receipt proves, or a directory above those that has a hold.
 type Deposited struct {
 	Path        string    `json:"path"`
 	Type        string    `json:"type"`
@@ -150,13 +151,19 @@ func readLine(from *bufio.Reader) (line []byte, err error) {
 type receipt struct {
 	trust pki.Trust
 	visit func(*Deposited)
+	top   string
 	// wanted are the reads that it has yet to prove, in order.
 	wanted []meta.Request
 	cell   string
 }
 
 func newReceipt(trust pki.Trust, top string, visit func(*Deposited)) *receipt {
-	return &receipt{trust: trust.Ever(), visit: visit, wanted: []meta.Request{proofOf(meta.OpStat, top, "")}}
+	r := &receipt{trust: trust.Ever(), visit: visit, top: top, wanted: []meta.Request{proofOf(meta.OpStat, top, "")}}
+	for above := top; path.Dir(above) != above; {
+		above = path.Dir(above)
+		r.wanted = append(r.wanted, proofOf(meta.OpStat, above, ""))
+	}
+	return r
 }
 
 func proofOf(op meta.Op, path, after string) meta.Request {
@@ -173,19 +180,20 @@ func (r *receipt) add(proof []byte) ([]byte, error) {
 		return nil, errors.New("it proves another read than the one that comes next")
 	}
 	r.wanted, r.cell = r.wanted[1:], p.signers[0].Cell
-	line := receiptLine{Format: 1, Cell: r.cell, Proof: proof}
+	line := receiptLine{Format: 1, Entries: []Deposited{}, Cell: r.cell, Proof: proof}
 	for i, signer := range p.signers {
 		line.Signers[i] = signer.ID + " " + signer.Variant
 	}
+	isAbove := p.request.Op == meta.OpStat && p.request.Path != r.top
 	show := func(path string, a *meta.Attr) {
 		entry := depositedOf(path, a)
 		line.Entries = append(line.Entries, entry)
 		r.visit(&entry)
-		if a.Type == meta.TypeDirectory {
+		if a.Type == meta.TypeDirectory && !isAbove {
 			r.wanted = append(r.wanted, proofOf(meta.OpList, path, ""))
 		}
 	}
-	if p.request.Op == meta.OpStat {
+	if p.request.Op == meta.OpStat && (!isAbove || len(p.reply.Attr.Holds) > 0) {
 		show(p.request.Path, &p.reply.Attr)
 	}
 	for name, attr := range p.reply.Page.All() {

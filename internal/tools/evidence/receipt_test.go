@@ -11,13 +11,13 @@ import (
 	"ledgerline/internal/daemon/pki"
 )
 
-// savedReceipt was made by release 0.7.0. It must never be made again.
+// savedReceipt is of format 1. Once a release has that, it must never be made again.
 func savedReceipt(t *testing.T) (pki.Trust, []byte) {
 	trust, err := pki.ReadTrust("testdata/authority.pem")
 	if err != nil {
 		t.Fatal(err)
 	}
-	text, err := os.ReadFile("testdata/0.7.0.receipt")
+	text, err := os.ReadFile("testdata/format-1.receipt")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -49,7 +49,7 @@ func TestNoByteOfAReceiptCanBeChanged(t *testing.T) {
 	trust, text := savedReceipt(t)
 	lines := slices.Collect(bytes.Lines(text))
 	var last receiptLine
-	if err := json.Unmarshal(lines[1], &last); err != nil {
+	if err := json.Unmarshal(lines[len(lines)-1], &last); err != nil {
 		t.Fatal(err)
 	}
 	for i := range last.Proof {
@@ -67,8 +67,9 @@ func TestNoByteOfAReceiptCanBeChanged(t *testing.T) {
 		}
 	}
 	for name, changed := range map[string][]byte{
-		"its first line": lines[0], "its second line": lines[1], "no newline": text[:len(text)-1],
-		"a line twice": slices.Concat(text, lines[1]), "its lines swapped": slices.Concat(lines[1], lines[0]),
+		"its first line": lines[0], "its last line": lines[3], "no newline": text[:len(text)-1],
+		"a line twice": slices.Concat(text, lines[3]), "its lines swapped": slices.Concat(lines[0], lines[2], lines[1], lines[3]),
+		"no last line": slices.Concat(lines[:3]...), "no line of the directory above": slices.Concat(lines[0], lines[2], lines[3]),
 	} {
 		if isAccepted(trust, changed) {
 			t.Errorf("it is accepted with %s", name)

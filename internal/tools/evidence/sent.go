@@ -51,8 +51,9 @@ func (s *Sent) Add(below string, made *meta.Attr) {
 func (s *Sent) Compare(top string) (visit func(*Deposited), unproven func() error) {
 	left := maps.Clone(s.entries)
 	visit = func(d *Deposited) {
-		below := strings.TrimPrefix(strings.TrimPrefix(d.Path, top), "/")
-		if left[below] == essenceOf(d) {
+		rest, isWithin := strings.CutPrefix(d.Path, top)
+		below := strings.TrimPrefix(rest, "/")
+		if isWithin && left[below] == essenceOf(d) {
 			delete(left, below)
 		}
 	}
