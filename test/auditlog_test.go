@@ -104,7 +104,7 @@ func TestTheAuditLogGivesTheTreeThroughFaults(t *testing.T) {
 		t.Errorf("after %d entries: %v", entries, err)
 	}
 	t.Log(r.printed("audit", "verify"))
-	if history := r.printed("history", "/churn/put"); !strings.Contains(history, "mkdir") || strings.Contains(history, "GAP") {
+	if history := r.printed("history", "/churn/put"); !strings.Contains(history, "mkdir") || strings.Count(history, "GAP") != 1 || !strings.Contains(history, "nothing is recorded before this") {
 		t.Errorf("the history of a new directory is\n%s", history)
 	}
 }

@@ -244,9 +244,10 @@ class Depositors:
         self.expect(not done.returncode, "receipt", f"verify: {done.stdout[-300:]} {done.stderr}")
 
     def history(self, *words: str) -> list[dict[str, Any]]:
-        """All that is asked about was made after the log began, so it can have no gap."""
+        """All that is asked about was made after the log began, so it can have no gap after that."""
         done = self.command("history", "--json", *words)
         events = list(map(json.loads, done.stdout.splitlines()))
+        events = [event for event in events if event["op"] != "gap" or "nothing is recorded before this" not in event["detail"]]
         gaps = [event for event in events if event["op"] == "gap"]
         self.expect(not done.returncode and not gaps, "audit-gap", f"history {words}: {gaps[:2]} {done.stderr}")
         return events

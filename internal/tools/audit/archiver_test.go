@@ -156,7 +156,7 @@ func TestARollbackIsAGapAndBothSidesAreKept(t *testing.T) {
 	r.connect()
 	r.do(r.ada, meta.Request{Op: meta.OpRename, Path: "v/f", ToPath: "v/kept"})
 	want := []string{
-		"ada create /v/f", "ada rename /v/f /v/lost",
+		strings.Replace(beginning, "gap: ", "gap: "+name+": ", 1), "ada create /v/f", "ada rename /v/f /v/lost",
 		"gap: " + name + ": the cell was rolled back, so the last events before this were undone, and others may be missing",
 		"ada rename /v/f /v/kept",
 	}
@@ -180,9 +180,9 @@ func TestARecoverysGapIsWhereEventsWereLost(t *testing.T) {
 	r.cells[0].Recover(backup)
 	r.connect()
 	gap := "gap: the cell was recovered or restored, so its last events before this may be missing"
-	r.expectHistory(audit.Query{Path: "f"}, "ada create /f", gap)
+	r.expectHistory(audit.Query{Path: "f"}, beginning, "ada create /f", gap)
 	r.act("rename f kept")
-	r.expectHistory(audit.Query{Path: "f"}, "ada create /f", gap, "ada rename /f /kept")
+	r.expectHistory(audit.Query{Path: "f"}, beginning, "ada create /f", gap, "ada rename /f /kept")
 }
 
 func TestAUserCannotTakeTheLogsPlace(t *testing.T) {

@@ -39,11 +39,11 @@ func TestAHistoryFollowsRenamesAndOutlivesTheFile(t *testing.T) {
 	check := func() {
 		t.Helper()
 		for _, path := range []string{"/d/draft", "d/deed", "/e/deed"} {
-			r.expectHistory(audit.Query{Path: path}, life...)
+			r.expectHistory(audit.Query{Path: path}, append([]string{beginning}, life...)...)
 		}
-		r.expectHistory(audit.Query{Path: "/d", User: "root", Beneath: true}, life[3], life[5])
-		r.expectHistory(audit.Query{Path: "/e/deed", Since: time.Now().Add(time.Hour)})
-		r.expectHistory(audit.Query{Path: "/e"}, "ada mkdir /d", life[0], "ada create /d/other", life[2], life[4], "ada rename /d /e",
+		r.expectHistory(audit.Query{Path: "/d", User: "root", Beneath: true}, beginning, life[3], life[5])
+		r.expectHistory(audit.Query{Path: "/e/deed", Since: time.Now().Add(time.Hour)}, beginning)
+		r.expectHistory(audit.Query{Path: "/e"}, beginning, "ada mkdir /d", life[0], "ada create /d/other", life[2], life[4], "ada rename /d /e",
 			"ada rename /e/other /e/last", life[6], "ada unlink /e/last", "ada rmdir /e")
 		r.expectNoHistory("/e/never")
 		r.expectNoHistory("/e/draft")
@@ -72,7 +72,7 @@ func TestAHistoryReachesBackThroughSavesByRename(t *testing.T) {
 		r.do(r.ada, request)
 		r.awaitArchived()
 	}
-	r.expectHistory(audit.Query{Path: "c"}, "ada create /a", "ada create /new", "ada replace /a", "ada rename /new /a", "ada rename /a /b",
+	r.expectHistory(audit.Query{Path: "c"}, beginning, "ada create /a", "ada create /new", "ada replace /a", "ada rename /new /a", "ada rename /a /b",
 		"ada create /new", "ada replace /b", "ada rename /new /b", "ada rename /b /c")
 }
 
@@ -118,8 +118,8 @@ func TestEveryGapIsShownWhateverTheFilter(t *testing.T) {
 	r.startWith(meta.AuditChanges, audit.DefaultLimit)
 	r.do(r.ada, meta.Request{Op: meta.OpSetAttr, Path: "f", Set: meta.SetMode})
 	gaps := []string{"gap: from here root has nothing recorded", "gap: from here root has changes but no opens recorded"}
-	r.expectHistory(audit.Query{Path: "f"}, "ada create /f", gaps[0], gaps[1], "ada setattr /f")
-	r.expectHistory(audit.Query{Path: "f", User: "nobody"}, gaps...)
+	r.expectHistory(audit.Query{Path: "f"}, beginning, "ada create /f", gaps[0], gaps[1], "ada setattr /f")
+	r.expectHistory(audit.Query{Path: "f", User: "nobody"}, beginning, gaps[0], gaps[1])
 
 	state := gatewaytest.Must(r.log.Client.Audit(r.Context(), 0))
 	r.do(r.operator, meta.Request{Op: meta.OpTrimAudit, Cursor: state.Next - 1})
@@ -142,14 +142,14 @@ func TestAnIndexThatHidesAChangeLeavesAGap(t *testing.T) {
 	stop()
 	hiding := index + "/" + r.names(index)[2]
 	r.do(r.operator, meta.Request{Op: meta.OpSetAttr, Path: hiding, Set: meta.SetSize})
-	r.expectHistory(audit.Query{Path: "f"}, "ada create /f", "gap: the file was changed before this, and no event of that was found", "ada setxattr /f")
+	r.expectHistory(audit.Query{Path: "f"}, beginning, "ada create /f", "gap: the file was changed before this, and no event of that was found", "ada setxattr /f")
 	if findings := r.findings(); len(findings) != 1 || !strings.HasPrefix(findings[0], hiding) {
 		t.Errorf("verify finds %q", findings)
 	}
 	r.must(r.operator.Unlink(r.Context(), hiding))
 	r.archiver()
 	gatewaytest.Eventually(t, "it is made again", func() bool { return len(r.names(index)) >= 4 })
-	r.expectHistory(audit.Query{Path: "f"}, "ada create /f", "ada setattr /f", "ada setxattr /f")
+	r.expectHistory(audit.Query{Path: "f"}, beginning, "ada create /f", "ada setattr /f", "ada setxattr /f")
 }
 
 // act has ada do steps such as "mkdir d" and "rename d e".
@@ -167,14 +167,15 @@ func (r *rig) act(steps ...string) {
 	}
 }
 
-func TestWhatIsOlderThanTheLogBeginsWithAGap(t *testing.T) {
+func TestEveryHistoryBeginsWithTheTimeBeforeTheLog(t *testing.T) {
 	r := newRig(t, 1)
-	r.act("mkdir d", "create f")
+	r.act("mkdir d", "create f", "mkdir gone", "create gone/f", "unlink gone/f", "rmdir gone")
 	r.start()
-	r.act("create d/new", "create draft", "rename draft f")
+	r.act("create d/new", "create draft", "rename draft f", "mkdir gone", "create gone/f")
 	r.expectHistory(audit.Query{Path: "d"}, beginning, "ada create /d/new")
 	r.expectHistory(audit.Query{Path: "f"}, beginning, "ada create /draft", "ada replace /f", "ada rename /draft /f")
-	r.expectHistory(audit.Query{Path: "d/new"}, "ada create /d/new")
+	r.expectHistory(audit.Query{Path: "d/new"}, beginning, "ada create /d/new")
+	r.expectHistory(audit.Query{Path: "gone/f"}, beginning, "ada create /gone/f")
 }
 
 func TestATreesHistoryFollowsItsMoves(t *testing.T) {
@@ -215,7 +216,7 @@ func TestASegmentThatWasAwayWhenItWasIndexedIsSearched(t *testing.T) {
 	gatewaytest.Eventually(t, "the index is made again", func() bool { return len(r.names(index)) >= len(segments) })
 	stop()
 	moveAll(".away", "")
-	r.expectHistory(audit.Query{Path: "f"}, "ada create /f", "ada unlink /f")
+	r.expectHistory(audit.Query{Path: "f"}, beginning, "ada create /f", "ada unlink /f")
 }
 
 func (r *rig) expectNoHistory(path string) {

@@ -89,7 +89,7 @@ func TestVerifyNamesEverySegmentThatWasTamperedWith(t *testing.T) {
 					t.Errorf("segment %d: verify finds %q, and should name %v", number, findings, c.named)
 				}
 			}
-			if history := r.history(audit.Query{Path: "f"}); !strings.Contains(history, "gap: ") {
+			if history := r.history(audit.Query{Path: "f"}); !strings.Contains(strings.TrimPrefix(history, beginning), "gap: ") {
 				t.Errorf("the history shows no gap:\n%s", history)
 			}
 		})
