@@ -31,7 +31,7 @@ The first that applies wins. S3 documents no order, so this one puts first what 
 | Exempt keys | They take no default, and are replaced and deleted freely. A lock that is asked for still binds. |
 | Retention | As the cell's `Retain`: in force, it may grow in date or mode. So governance becomes compliance with no bypass. One test of ceph/s3-tests expects a refusal there, which would be a lock of the front end's own. A default is 1 to 366 days. |
 | Vaults | An object is retained as it is named. Asking for less than the vault gives is `AccessDenied`. A file from the mount has no retention until it settles. Tags and contents stay frozen when the period is over. |
-| Sums | A copy's ETag is the MD5 of its bytes, and it keeps the source's checksum. A ranged read shows no checksum. While a file's bytes are not those that S3 wrote, it has no checksum, and its ETag is 32 hex digits of its digest and `-1`. An empty file's is the MD5 of nothing. Metadata, tags and version survive a write through the mount. |
+| Sums | A copy's ETag is the MD5 of its bytes, and it keeps the source's checksum. A ranged read shows no checksum. While a file's bytes are not those that S3 wrote, it has no checksum, and its ETag is 32 hex digits of its digest and `-1`. An empty file's is the MD5 of nothing. Tags and version survive a write through the mount. Metadata goes with the sums, [since tools keep sums there](bugs/SA12-stale-metadata.md). |
 | Multipart | A refused Complete keeps the upload. After one that succeeds the upload is `NoSuchUpload`. Its locks are those of CreateUpload, and its default is the one at Complete. |
 
 ## Where more than one answer is right
