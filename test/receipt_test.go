@@ -43,7 +43,7 @@ func TestAReceiptProvesADeposit(t *testing.T) {
 
 	c.admin.run("hold", "case", "/deeds")
 	ada.run("put", filepath.Join(local, "tree", "0"), "/deeds/1871/0", "--receipt", receipt)
-	if printed, err = runAs("", check...); !strings.Contains(printed, "proven: /deeds, hold case\n") {
+	if printed, err = runAs("", check...); !strings.Contains(printed, "proven: /deeds, hold case") {
 		t.Errorf("a receipt beneath a hold gives %v: %s", err, printed)
 	}
 

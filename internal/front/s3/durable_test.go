@@ -79,12 +79,14 @@ func (s *site) testInheritedHold(t *testing.T) {
 	s.command(t, "chmod", "777", "/held")
 	s.want(t, "", model.Alice, to("PUT held/d/k", "text", nil))
 	for _, want := range []string{"OFF", "ON"} {
+		if want == "ON" {
+			s.command(t, "hold", "case", "/held")
+		}
 		asked := s.want(t, "", model.Alice, to("GET held/d/k?legal-hold", "", nil)).body
 		shown := s.want(t, "", model.Alice, to("HEAD held/d/k", "", nil)).Header.Get("X-Amz-Object-Lock-Legal-Hold")
 		if !strings.Contains(asked, ">"+want+"<") || (shown == "ON") != (want == "ON") {
 			t.Errorf("want %s, got %q and %s", want, shown, asked)
 		}
-		s.command(t, "hold", "case", "/held")
 	}
 }
 
