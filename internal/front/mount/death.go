@@ -29,6 +29,8 @@ type processStat struct {
 	startTick uint64
 }
 
+func (s processStat) hasEnded() bool { return s == processStat{} || s.isExiting }
+
 func statOf(thread uint32) processStat {
 	// The fields are numbered as in the manual, and the flags are PF_EXITING and PF_FORKNOEXEC.
 	const firstAfterName, flagsField, startField, statusField, exiting, mereFork = 3, 9, 22, 52, 0x4, 0x40
@@ -78,9 +80,6 @@ func (w watchList) ids() (ids []uint32) {
 }
 
 func (w *watchList) add(id uint32) {
-	if slices.Contains(w.ids(), id) {
-		return
-	}
 	descriptor, err := unix.PidfdOpen(int(id), 0)
 	if err != nil {
 		descriptor = -1
@@ -105,8 +104,5 @@ func (w *watchList) dismiss(ids []uint32) (anyKilled bool) {
 
 // ended returns those that are ending or have ended.
 func (w watchList) ended() []uint32 {
-	return slices.DeleteFunc(w.ids(), func(id uint32) bool {
-		stat := statOf(id)
-		return stat != processStat{} && !stat.isExiting
-	})
+	return slices.DeleteFunc(w.ids(), func(id uint32) bool { return !statOf(id).hasEnded() })
 }

@@ -1,9 +1,14 @@
 package mount
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"testing"
+
+	"ledgerline/internal/daemon/gateway/gatewaytest"
 )
 
 // depositor begins a deposit of the file that is its first argument. Its second is how it goes on.
@@ -55,6 +60,34 @@ def in_child(work):
 def leave_heir():
     ended, lives = os.pipe()
     subprocess.Popen(["cat"], stdin=ended, pass_fds=[f])
+
+def repeat():
+    global f
+    in_child(lambda: (os.write(f, b"!"), die()))
+    os.close(f)
+    f = os.open(sys.argv[1], os.O_WRONLY | os.O_TRUNC)
+
+def fill_as_daemon(end):
+    os.ftruncate(f, 0)  # which leaves no page in memory
+    os.ftruncate(f, 4)
+    pages = libc.mmap(None, 4, mmap.PROT_WRITE, mmap.MAP_SHARED, f, ctypes.c_long(0))
+    os.close(f)
+    parent = os.getpid()
+    if os.fork():
+        os._exit(0)
+    while os.getppid() == parent:
+        time.sleep(0.01)
+    ctypes.memmove(pages, b"HALF", 4)
+    end()
+
+def fill_beside_helper():
+    pages = mmap.mmap(f, 4)
+    helper = subprocess.Popen(["cat"], stdin=subprocess.PIPE)
+    pages[:] = b"HALF"
+    print(helper.pid, flush=True)
+    sys.stdin.read()
+    helper.terminate()
+    helper.wait()
 
 def fill_beside_child(shares_mapping):
     pages = mmap.mmap(f, 4) if shares_mapping else None
@@ -139,6 +172,64 @@ func TestAVaultLocksNothingThatAKilledWriterLeaves(t *testing.T) {
 			r.awaitLock("v/" + e.script)
 		}
 	})
+}
+
+// depositBy returns a depositor of v/f in a new vault.
+func (r *rig) depositBy(script string) (*Mount, *exec.Cmd) {
+	_, err := exec.LookPath("python3")
+	if err != nil {
+		r.Skip("this test needs python3")
+	}
+	r.makeVault("v")
+	m := r.mount()
+	program := exec.Command("python3", "-c", depositor, m.path("v/f"), script)
+	program.Stderr = os.Stderr
+	return m, program
+}
+
+func TestAKilledHelperLeavesAMappedDepositWhole(t *testing.T) {
+	r := newRig(t)
+	m, program := r.depositBy("fill_beside_helper()")
+	input, output := must(program.StdinPipe()), must(program.StdoutPipe())
+	defer input.Close()
+	r.ok(program.Start())
+	var helper uint32
+	must(fmt.Fscan(output, &helper))
+	watchesHelper := func(h *handle) bool {
+		h.node.work.Lock()
+		defer h.node.work.Unlock()
+		return slices.Contains(h.progress.mappers.ids(), helper)
+	}
+	gatewaytest.Eventually(t, "the mount sees the exec", func() bool { return !slices.ContainsFunc(m.fs.handles.all(), watchesHelper) })
+	r.ok(errors.Join(input.Close(), program.Wait()))
+	r.awaitLock("v/f")
+	r.holds(m.path("v/f"), "HALF")
+}
+
+func TestARepeatedJobThatIsKilledBeforeItWritesLeavesAPart(t *testing.T) {
+	r := newRig(t)
+	m, program := r.depositBy("repeat(); child('kill -9 $$'); os.close(f)")
+	r.ok(program.Run())
+	r.awaitReleases(m)
+	r.holds(m.path("v/f"), "")
+	r.expectUnlocked("v/f")
+}
+
+func TestADaemonsMappingIsLockedUnlessItIsKilled(t *testing.T) {
+	for end, isWhole := range map[string]bool{"die": false, "sys.exit": true} {
+		t.Run(end, func(t *testing.T) {
+			r := newRig(t)
+			m, program := r.depositBy("fill_as_daemon(" + end + ")")
+			must(program.Output()) // which waits for the daemon too
+			r.awaitReleases(m)
+			r.holds(m.path("v/f"), "HALF")
+			if isWhole {
+				r.awaitLock("v/f")
+			} else {
+				r.expectUnlocked("v/f")
+			}
+		})
+	}
 }
 
 func TestAVaultLocksNoFileThatWasMappedWhenItsMountDied(t *testing.T) {

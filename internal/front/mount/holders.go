@@ -94,15 +94,51 @@ func (fs *filesystem) closerOf(h *handle, caller fuse.Caller) *closer {
 
 // watchHeirsOfMappings is for pages that have come, of which Linux does not say whose they are. Their writer may have its memory
 // locked, so no mapping can be looked for. Any child may have inherited one, unless it runs another program. It needs the work lock.
-func (h *handle) watchHeirsOfMappings() {
-	p, newest := &h.progress, newestProcess()
-	if newest != "" && newest == p.newestWatched {
+func (fs *filesystem) watchHeirsOfMappings(h *handle) {
+	p, newest, reader := &h.progress, newestProcess(), h.reader.Load()
+	if newest != "" && newest == p.newestWatched && reader == p.readerWatched {
 		return
 	}
-	p.newestWatched = newest
+	p.newestWatched, p.readerWatched = newest, reader
 	known := append(p.mappers.ids(), h.openingProcess())
+	// One whose parent has exited, as a daemon's does, shows only by the pages that it faults in.
+	if process := processOf(fuse.Caller{Pid: reader}); statOf(process).isMereFork {
+		known = append(known, process)
+	}
 	for _, process := range h.withHeirs(known, func(stat processStat) bool { return stat.isMereFork }) {
-		p.mappers.add(process)
+		fs.watchMapper(h, process)
+	}
+}
+
+// watchMapper needs the work lock.
+func (fs *filesystem) watchMapper(h *handle, process uint32) {
+	if slices.Contains(h.progress.mappers.ids(), process) {
+		return
+	}
+	h.progress.mappers.add(process)
+	if process != h.openingProcess() {
+		go fs.dismissAfterExec(h, process)
+	}
+}
+
+// dismissAfterExec is for a child that may only be on its way to another program, which ends the mapping that it has inherited.
+// No call tells the mount of that, and once the child has died nothing shows it.
+func (fs *filesystem) dismissAfterExec(h *handle, process uint32) {
+	n := h.node
+	for rest := time.Millisecond; !h.released.Load(); rest = min(2*rest, depositRest) {
+		stat := statOf(process)
+		if stat.hasEnded() {
+			return
+		}
+		if !stat.isMereFork {
+			if !fs.hasWritingDescriptor(process, n) && !fs.hasSharedMapping(process, n) {
+				n.work.Lock()
+				h.progress.dismissMappers([]uint32{process})
+				n.work.Unlock()
+			}
+			return
+		}
+		time.Sleep(rest)
 	}
 }
 

@@ -15,3 +15,12 @@ func TestAVaultLocksNoPartOfAnUnseenWriterWhoseMountDiesJustAfterTheCloseOfACopy
 	r.kill(m)
 	r.expectUnlocked("v/f")
 }
+
+// TestAVaultLocksNoPartWhoseWorkerIsKilledBeforeAnyPageComes is explained in journal/bugs/SD14-a-worker-that-nothing-shows.md.
+func TestAVaultLocksNoPartWhoseWorkerIsKilledBeforeAnyPageComes(t *testing.T) {
+	r := newRig(t)
+	m, program := r.depositBy("pages = link(); libc.msync(pages, 4, 4); in_child(die); ctypes.memmove(pages, b'ha', 2)")
+	r.ok(program.Run())
+	r.awaitReleases(m)
+	r.expectUnlocked("v/f")
+}

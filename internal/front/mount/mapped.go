@@ -154,7 +154,7 @@ func (fs *filesystem) writePages(h *handle, data []byte, offset int64) {
 	case err == nil:
 		n.edits.addWriters(mappers...)
 		for _, mapper := range mappers {
-			mapper.notePages()
+			fs.notePages(mapper)
 		}
 	case n.draft == nil, hadWritten, changed, errors.Is(err, contents.ErrConflict):
 		fail(mappers, fs.abandon(n, err))

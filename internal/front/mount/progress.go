@@ -59,7 +59,7 @@ type progress struct {
 	staysOpen bool
 	// killed says that a signal has ended a process which had opened, changed or mapped the file.
 	killed bool
-	// killedEarly says that one has ended any process with the descriptor, and that no call has changed the file, before or since.
+	// killedEarly says that one has ended any process with the descriptor while the file was unchanged or empty, and that no call has changed it since.
 	killedEarly bool
 	// hasNewPages says that mappings have written since its latest close by a process that lives.
 	hasNewPages bool
@@ -67,9 +67,11 @@ type progress struct {
 	thread, process uint32
 	// changers have changed the file, and have not closed it since.
 	changers []uint32
-	// mappers may have the file mapped. Their heirs are among them as of newestWatched, which is from newestProcess.
+	// mappers may have the file mapped. Their heirs are among them as of newestWatched, which is from newestProcess,
+	// and of when readerWatched was the handle's latest reader.
 	mappers       watchList
 	newestWatched string
+	readerWatched uint32
 	// failedChange is why its latest change failed, unless that asked for what no file can hold.
 	// failedSync is why its latest fsync or close failed, unless a change has followed.
 	failedChange, failedSync error
@@ -170,12 +172,12 @@ func (h *handle) noteEmptied() {
 }
 
 // notePages follows a write through a mapping that may be the handle's.
-func (h *handle) notePages() {
+func (fs *filesystem) notePages(h *handle) {
 	p := &h.progress
 	h.noteShare()
 	if p.hasShare() {
 		p.hasNewPages = true
-		h.watchHeirsOfMappings()
+		fs.watchHeirsOfMappings(h)
 		p.dismissMappers(p.mappers.ended()) // a process that dies waits for its pages
 	}
 }
@@ -186,12 +188,12 @@ func (p *progress) dismissMappers(processes []uint32) {
 }
 
 // noteCloser comes before the save of a close. A process that has only inherited the descriptor ends nothing by its death.
-func (h *handle) noteCloser(c *closer) {
+func (fs *filesystem) noteCloser(h *handle, c *closer) {
 	p := &h.progress
 	p.dismissMappers(c.unmapped)
 	p.newestWatched = ""
 	for _, process := range c.mappers {
-		p.mappers.add(process)
+		fs.watchMapper(h, process)
 	}
 	switch {
 	case !c.isDying:
@@ -203,6 +205,8 @@ func (h *handle) noteCloser(c *closer) {
 		p.killedEarly = true
 	case c.process == h.openingProcess(), c.process == p.process, slices.Contains(p.changers, c.process):
 		p.killed = true
+	case h.node.depositSize() == 0: // it has been emptied for a new copy
+		p.killedEarly = true
 	}
 	p.changers = slices.DeleteFunc(p.changers, func(process uint32) bool { return process == c.process })
 	p.unfinished = p.hasShare() && (p.wasKilled() || len(p.mappers) > 0 || c.isDying && p.unfinished)
@@ -244,11 +248,14 @@ func (h *handle) isWhole() bool {
 // takesOverFrom reports whether a writer has repeated another's deposit: it came after that one had left, or has since written every byte.
 func (h *handle) takesOverFrom(other *handle) bool {
 	own, theirs := &h.progress, &other.progress
-	size := int64(h.node.stored().Size)
-	if h.node.draft != nil {
-		size = h.node.draft.size
+	return theirs.leftAt != 0 && theirs.leftAt < own.openedAt || theirs.sharedAt < own.firstChangeAt && own.filled >= h.node.depositSize()
+}
+
+func (n *node) depositSize() int64 {
+	if n.draft != nil {
+		return n.draft.size
 	}
-	return theirs.leftAt != 0 && theirs.leftAt < own.openedAt || theirs.sharedAt < own.firstChangeAt && own.filled >= size
+	return int64(n.stored().Size)
 }
 
 // dismissUnfinished follows the end of a deposit. Those whose work was repeated have no share in it until their next change.

@@ -86,7 +86,7 @@ func (n *node) noteSave(content client.Content, flag, sent meta.Flags, err error
 func (fs *filesystem) saveDepositAtClose(h *handle, by *closer) error {
 	n, p := h.node, &h.progress
 	by.isNotLast = by.isNotLast || fs.isLeaving.Load() // nobody may be left to take its word back
-	h.noteCloser(by)
+	fs.noteCloser(h, by)
 	err := cmp.Or(h.failure, p.setback(), n.setbackOfDraft())
 	if err == nil {
 		err = fs.commit(n, h)
