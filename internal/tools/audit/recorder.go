@@ -103,6 +103,7 @@ func (r *recorder) recordsOfLog(e *page.Event) (records []*Record) {
 	if isFirst {
 		beginning := r.gap(e.Time, "nothing is recorded before this, when "+e.Caller+" started the log")
 		beginning.isBeginning, beginning.number = true, e.Number
+		beginning.User = e.Caller
 		records = append(records, beginning)
 	}
 	if r.mode == former && !isFirst || isFirst && r.mode == meta.AuditOpens {
