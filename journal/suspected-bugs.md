@@ -104,6 +104,10 @@ The remainders that lose data or answer wrongly are also in [the known issues](.
 - A store cannot be moved while the archiver writes, and that of `up` cannot be stopped. An `up` of 0.7.0 that was upgraded in place runs no archiver until it restarts.
 - `store set --incomplete` does not notice that an imported cluster shares the original's store, if it has only trash or uploads' parts there.
 - `store set` remembers 4 million blobs, and reads all others again while the former store is closed. A sweep reads the whole trash again for each 4 million dead blobs. An export should fall behind the rated `ingest` from a round trip of 125 ms.
+- `put` saves into a folder that is known to be a copy, and exits 0. In a store that 0.7.0 set, a `verify` on a stale copy may claim that as the true store.
+- A killed deposit's partial file stays in `data/` if the bag no longer has its name. An administrator's machine that cannot reach the bucket, or has read-only keys, shows the cell as degraded.
+- Seen once: a file from `undelete --to` could not be repaired from an older copy.
+- The mount reads `/proc/PID/stat` inside a write, and would wait for itself if that held the last reference to an exiting process's memory. 50,000 exits did not meet it. `rsync -aX` from a copy that has `trusted.ledgerline.*` should now end with errors.
 - Seen once: two `find`s still ran 90 s after their cell was killed for good.
 - On Linux 6, `exec` may close descriptors while it holds the lock that `/proc/PID/maps` needs, which the close of a deposit reads. That is from memory, and 7.3 is fine.
 - Not tried: `trust`, `begin`, partitions and a slow resync between two releases; a cell of 0.6.0 that is brought straight to this one; NFS itself; real buckets.

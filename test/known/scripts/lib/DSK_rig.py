@@ -43,12 +43,26 @@ class Load(Talker):
         self.tell("stats")
 
 
+def user_of(scene, folder, config):
+    """Returns the configuration of an ordinary user, who may write in /d."""
+    scene.run("mkdir", "/d", config=config)
+    scene.run("chmod", "777", "/d", config=config)
+    scene.run("cert", "issue", "alice", "--uid", "1000", "--gid", "1000", "--dir", folder, "--out", scene.path("alice"))
+    return scene.path("alice", "client.toml")
+
+
 def executors(cell):
     return [n for n in cell["nodes"] if n["kind"] == "executor"]
 
 
 def healed(cell):
     return whole(cell) and all(n.get("store") == "current" for n in executors(cell))
+
+
+def brief(cell):
+    return "voting %s at %s: " % (cell.get("voting"), cell["checkpoint"]) + " ".join(
+        "%s.%s/%s/%s" % (n["id"], n["incarnation"], n["role"], n.get("store", "")) for n in executors(cell) if n["role"] != "standby" or n.get("store") != "current"
+    ).replace("/active/current", "*") + " " + str(cell["alarms"])
 
 
 def kill(node, how=signal.SIGKILL):
