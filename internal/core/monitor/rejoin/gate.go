@@ -166,7 +166,7 @@ func (g *Gate) Decide(own Standing) (through Term, admits bool) {
 func (g *Gate) enough(own Standing, counts func(answer) bool) bool {
 	heard := 0
 	witnesses := 0
-	// fellows are members that have lost a part of their log, as this monitor has.
+	// fellows are members that may have lost some of their log, as this monitor may, unless both logs are empty.
 	fellows := 0
 	used := own.Used
 	for peer, a := range g.answers {
@@ -182,7 +182,7 @@ func (g *Gate) enough(own Standing, counts func(answer) bool) bool {
 		case !g.Member(ID(peer), own):
 		case !bothLost:
 			witnesses++
-		case own.Last.Index > GenesisIndex && a.Last.Index > GenesisIndex:
+		case own.Last.Index > GenesisIndex || a.Last.Index > GenesisIndex:
 			fellows++
 		}
 	}
