@@ -163,7 +163,7 @@ func (in *invocation) changeEach(paths []string, request meta.Request) error {
 	request.Flags |= meta.Follow
 	return in.eachPath(paths, func(path string) error {
 		request.Path = path
-		reply, err := in.session.Do(in.ctx, &request)
+		reply, err := in.changeUnplanted(request)
 		if err != nil {
 			return err
 		}

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"sync"
 	"testing"
 
 	"ledgerline/internal/daemon/gateway/gatewaytest"
@@ -66,5 +68,44 @@ func TestRootRemovesAndReplacesNothingThroughAUsersSymlink(t *testing.T) {
 		if err := runLine(t, io.Discard, line); err != nil {
 			t.Errorf("%s gave %v", line, err)
 		}
+	}
+}
+
+func TestRootUnlocksAndChangesNothingThroughAUsersSymlink(t *testing.T) {
+	_, c, s := startWithSession(t)
+	ctx := t.Context()
+	runLines(t, "mkdir /deeds", "quota set /deeds --files 100", "touch /deeds/held /deeds/retained /deeds/plain", "xattr set /deeds/plain user.a 1",
+		"hold case /deeds/held", "retain --until 2200-01-01 /deeds/retained", "ln -s /deeds /own")
+	must(s.Mkdir(ctx, "/ada", 0o777))
+	must(s.Do(ctx, &meta.Request{Op: meta.OpSymlink, Path: "/ada/hers", Value: "/deeds", As: &gatewaytest.User.User}))
+	for _, line := range []string{"hold --lift -r case %s", "retain --mode none --override %s/retained", "chown 7 %s/plain", "chmod 666 %s/plain",
+		"touch %s/plain", "xattr rm %s/plain user.a", "quota set %s --files 50", "trash limit %s 1M"} {
+		if err := runLine(t, io.Discard, fmt.Sprintf(line, "/ada/hers")); !errors.Is(err, meta.NotPermitted) {
+			t.Errorf("%s gave %v", line, err)
+		}
+		if err := runLine(t, io.Discard, fmt.Sprintf(line, "/own")); err != nil {
+			t.Errorf("%s gave %v by root's own symlink", line, err)
+		}
+	}
+	if plain := must(c.Stat(ctx, "/deeds/plain")); plain.UID != 7 || plain.Mode != 0o666 {
+		t.Errorf("root's own symlink has left %+v", plain)
+	}
+}
+
+func TestRootChangesAFileThatHasJustTakenItsPath(t *testing.T) {
+	cell, c, _ := startWithSession(t)
+	runLines(t, "mkdir /d", "touch /d/file /d/next")
+	replace := sync.OnceFunc(func() {
+		cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpRename, Path: "/d/next", ToPath: "/d/file"}})
+	})
+	cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		if slices.ContainsFunc(calls, func(call meta.Call) bool { return call.Op == meta.OpSetAttr }) {
+			replace()
+		}
+		return gatewaytest.Answered
+	})
+	runLines(t, "chmod 600 /d/file")
+	if mode := must(c.Stat(t.Context(), "/d/file")).Mode; mode != 0o600 {
+		t.Errorf("its mode is %o", mode)
 	}
 }

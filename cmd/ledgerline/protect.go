@@ -115,13 +115,20 @@ func (p *protector) sendFor(name string) (*meta.Reply, error) {
 	}
 }
 
-// examine returns what a path leads to, unless the request cannot do there what its sender means.
-func (p *protector) examine(name string) (found *meta.Attr, err error) {
-	if p.locks() {
-		found, err = p.statForLock(name)
-	} else {
-		found, err = p.Stat(p.ctx, name)
+// follow returns what a path leads to, unless another user's symlink could have the run lock or unlock something else.
+func (p *protector) follow(name string) (*meta.Attr, error) {
+	switch {
+	case p.locks():
+		return p.statForLock(name)
+	case p.repeats():
+		return p.Stat(p.ctx, name)
 	}
+	return p.statToChange(name)
+}
+
+// examine returns what a path leads to, unless the request cannot do there what its sender means.
+func (p *protector) examine(name string) (*meta.Attr, error) {
+	found, err := p.follow(name)
 	if err != nil || found.Type != meta.TypeDirectory {
 		return found, err
 	}
@@ -167,8 +174,8 @@ func (p *protector) warnOfDirectory(dir *walk.Entry) {
 func (p *protector) changeTrees(paths []string) error {
 	for _, name := range paths {
 		attr, err := p.Stat(p.ctx, name)
-		if err == nil && p.locks() {
-			attr, err = p.statForLock(name)
+		if err == nil {
+			attr, err = p.follow(name)
 		}
 		if err == nil {
 			err = p.changeTree(&walk.Entry{Name: name, Attr: *attr, Depth: p.depthOf(attr)})

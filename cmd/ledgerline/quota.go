@@ -125,7 +125,7 @@ can then be renamed or linked across its edge. What it holds by then is counted 
 }
 
 func (in *invocation) setQuota(path string, change func(limits *meta.Usage)) error {
-	dir, err := in.Stat(in.ctx, path)
+	dir, err := in.statToChange(path)
 	if err != nil {
 		return err
 	}

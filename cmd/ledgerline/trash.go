@@ -201,7 +201,7 @@ of bytes, as at first, and so none if it has no such quota.`,
 }
 
 func (in *invocation) setTrashLimit(path string, bytes uint64) error {
-	dir, err := in.Stat(in.ctx, path)
+	dir, err := in.statToChange(path)
 	if err != nil {
 		return err
 	}
