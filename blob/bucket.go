@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -20,6 +21,8 @@ import (
 
 // bucketBytes stands for the size of a bucket, which has none.
 const bucketBytes = 1 << 50
+
+var errNoBucket = errors.New("has no bucket")
 
 // bucket keeps each blob in an S3 object.
 type bucket struct {
@@ -52,7 +55,7 @@ func openBucket(ctx context.Context, where string) (*bucket, error) {
 		return b, nil // a user's keys need not list the bucket, and the marker is looked for next
 	}
 	if err == nil && !exists {
-		err = fmt.Errorf("%s has no bucket %q", address.Host, b.name)
+		err = fmt.Errorf("%s %w %q", address.Host, errNoBucket, b.name)
 	}
 	return b, err
 }

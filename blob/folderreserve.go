@@ -33,15 +33,19 @@ func holdsContents(name string) bool { return len(path.Base(path.Dir(name))) == 
 // Where the system cannot tell, the write will.
 func (f *folder) checkRoom(file *os.File, bytes int) error {
 	var stat syscall.Statfs_t
-	if !f.sharesDisk || syscall.Fstatfs(int(file.Fd()), &stat) != nil || stat.Blocks == 0 {
-		return nil
-	}
-	disk := reserve.DiskOf(&stat)
-	kept := disk.Beside(f.path)
-	if disk.Free.Files < kept.Files || bytes > 0 && disk.Free.Bytes < kept.Bytes+uint64(bytes) {
+	if f.sharesDisk && syscall.Fstatfs(int(file.Fd()), &stat) == nil && f.wouldTakeReserve(&stat, reserve.Space{Bytes: uint64(bytes)}) {
 		return errReserve
 	}
 	return nil
+}
+
+func (f *folder) wouldTakeReserve(stat *syscall.Statfs_t, more reserve.Space) bool {
+	if !f.sharesDisk || stat.Blocks == 0 {
+		return false
+	}
+	disk := reserve.DiskOf(stat)
+	needed := disk.Beside(f.path).Plus(more)
+	return disk.Free.Files < needed.Files || more.Bytes > 0 && disk.Free.Bytes < needed.Bytes
 }
 
 // sparing is a file of contents, whose writes stop at the reserve.

@@ -50,12 +50,22 @@ func TestContentsLeaveADiskItsReserve(t *testing.T) {
 			}
 			t.Cleanup(func() { _ = unix.Unmount(dir, unix.MNT_DETACH) })
 			f := folderIn(t, filepath.Join(dir, "contents"))
+			err = f.trySaving("cluster")
+			if err != nil {
+				t.Errorf("the trial of an empty disk gives %v", err)
+			}
 			for i := 0; err == nil; i++ {
 				err = save(f, fmt.Sprint("cluster/00/", i), size)
 			}
 			var left unix.Statfs_t
 			if !errors.Is(err, syscall.ENOSPC) || unix.Statfs(dir, &left) != nil || left.Ffree < inodes/4 || left.Bavail*uint64(left.Bsize) < diskBytes/4 {
 				t.Errorf("blobs of %d bytes left %d blocks and %d inodes, and then gave %v", size, left.Bavail, left.Ffree, err)
+			}
+			for i := 0; whole(f, fmt.Sprint("cluster/00/last", i), blockBytes) == nil; i++ {
+			}
+			err = f.trySaving("cluster")
+			if !errors.Is(err, errReserve) {
+				t.Errorf("after blobs of %d bytes, the trial gives %v", size, err)
 			}
 			err = whole(f, cellsDir("cluster")+"/note", 2<<20)
 			if err != nil {

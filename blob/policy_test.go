@@ -238,8 +238,9 @@ func TestAReadOnlyOpeningWritesNothingButItsTrace(t *testing.T) {
 func TestABucketThatRefusesWritesOrIsDownFailsItsTrial(t *testing.T) {
 	a, b := newArchive(t, t.TempDir()), newFakeBucket(t)
 	must(0, a.trust(b.where))
+	var trial blob.Trial
 	try := func(want error, what string) {
-		_, err := blob.TrySaving(t.Context(), a.client)
+		_, err := trial.TrySaving(t.Context(), a.client)
 		a.fails(err, want, what)
 	}
 	before := b.shows("", "<Key>")
@@ -261,4 +262,19 @@ func TestABucketThatRefusesWritesOrIsDownFailsItsTrial(t *testing.T) {
 	defer down.Close()
 	t.Setenv(blob.AddressVariable, down.URL+"/archive")
 	try(blob.ErrTakesNoSaves, "one that is down")
+}
+
+func TestTrialsOfABucketKeepTheirKeysAndMissNoLoss(t *testing.T) {
+	a, b := newArchive(t, t.TempDir()), newFakeBucket(t)
+	must(0, a.trust(b.where))
+	var trial blob.Trial
+	must(trial.TrySaving(t.Context(), a.client))
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "") // so that to seek keys again would fail
+	_, err := trial.TrySaving(t.Context(), a.client)
+	a.fails(err, nil, "a second trial")
+
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	b.serveWith(func(w http.ResponseWriter, r *http.Request) { refuse(w, r, http.StatusNotFound, "NoSuchBucket") })
+	_, err = trial.TrySaving(t.Context(), a.client)
+	a.fails(err, blob.ErrTakesNoSaves, "a bucket that is gone")
 }

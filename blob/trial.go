@@ -10,11 +10,13 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/minio/minio-go/v7"
 	"golang.org/x/sys/unix"
 
 	"ledgerline/client"
+	"ledgerline/internal/reserve"
 )
 
 // AddressVariable gives the address of the store on a machine that reaches it at another than the cluster names.
@@ -25,9 +27,15 @@ var ErrTakesNoSaves = errors.New("the store takes no saves from this machine")
 
 var errIsCopy = errors.New("is a copy of the folder that was set; if it has taken that one's place, run `ledgerline store set`")
 
+// Trial tries a cluster's store, one time after another. Its zero value is ready.
+type Trial struct {
+	// bucket is the store, if it is one and has been reached. To open it again would run a credential_process again.
+	bucket *Store
+}
+
 // TrySaving finds out whether the store would take a save now, and leaves nothing there. It fails with ErrTakesNoSaves if it would not.
 // Any other error says why this machine cannot tell, as when it has no keys. A cluster whose store is closed or not set passes.
-func TrySaving(ctx context.Context, c *client.Client) (isBucket bool, err error) {
+func (t *Trial) TrySaving(ctx context.Context, c *client.Client) (isBucket bool, err error) {
 	a, err := assignmentOrNone(ctx, c, 0)
 	if err != nil || a.ID == "" || a.checkOpen() != nil {
 		return false, err
@@ -41,13 +49,13 @@ func TrySaving(ctx context.Context, c *client.Client) (isBucket bool, err error)
 	if err != nil {
 		return isBucket, err
 	}
-	s, err := a.open(ctx, c, given)
+	s, err := t.open(ctx, c, a, given)
 	switch {
 	case err == nil && s.IsCopy() && given == "":
 		return isBucket, fmt.Errorf("%s %w", s.where, errIsCopy)
 	case err == nil:
 		err = s.trySaving(ctx)
-	case isBucket && !errors.Is(err, ErrWrongStore), errors.Is(err, fs.ErrPermission):
+	case isBucket && !errors.Is(err, ErrWrongStore) && !errors.Is(err, errNoBucket), errors.Is(err, fs.ErrPermission):
 		return isBucket, err
 	case !isBucket && given == "" && !a.shouldBeHere():
 		return isBucket, fmt.Errorf("this machine has no folder %s", where)
@@ -56,6 +64,20 @@ func TrySaving(ctx context.Context, c *client.Client) (isBucket bool, err error)
 		return isBucket, fmt.Errorf("%w: %v", ErrTakesNoSaves, err)
 	}
 	return isBucket, nil
+}
+
+// open takes the bucket of the last trial for as long as that shows the cluster's marker.
+func (t *Trial) open(ctx context.Context, c *client.Client, a assignment, given string) (*Store, error) {
+	s := t.bucket
+	if s != nil && s.where == cmp.Or(given, a.Where) && s.checkMarker(ctx, cmp.Or(a.Edition, a.ID)) == nil {
+		return s, nil
+	}
+	t.bucket = nil
+	s, err := a.open(ctx, c, given)
+	if err == nil && bucketForm.MatchString(s.where) {
+		t.bucket = s
+	}
+	return s, err
 }
 
 // tryServer needs no keys, and makes one try, so that a server which is down is known at once.
@@ -98,10 +120,10 @@ func (s *Store) trySaving(ctx context.Context) error {
 // trySaving makes no file, which a copying of the store would see vanish.
 func (f *folder) trySaving(cluster string) error {
 	dir := filepath.Join(f.path, cluster)
-	var system unix.Statfs_t
+	var system syscall.Statfs_t
 	err := unix.Access(dir, unix.W_OK)
 	if err == nil {
-		err = unix.Statfs(dir, &system)
+		err = syscall.Statfs(dir, &system)
 	}
 	switch {
 	case err != nil:
@@ -112,6 +134,8 @@ func (f *folder) trySaving(cluster string) error {
 		return fmt.Errorf("%s: %w", f.path, unix.ENOSPC)
 	case system.Files > 0 && system.Ffree == 0:
 		return fmt.Errorf("%s: its disk has no inodes left", f.path)
+	case f.wouldTakeReserve(&system, reserve.Space{Bytes: blockBytes, Files: 1}):
+		return fmt.Errorf("%s: %w", f.path, errReserve)
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package health
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -13,6 +14,8 @@ import (
 const (
 	// trialTime is how long a trial has. It outlasts a bucket's tries, and the patience with a share.
 	trialTime = time.Minute
+	// hangTime is when a trial that still runs is known to be stuck in a system call.
+	hangTime = trialTime * 5 / 4
 	// bucketRest is the pause between trials of a bucket, whose requests cost money.
 	bucketRest = time.Minute
 )
@@ -22,10 +25,11 @@ var errStoreSilent = errors.New("it has not answered in time")
 // StoreTrial tries the store for one watcher, one trial at a time, so that a share which hangs piles nothing up. Its zero value is ready.
 type StoreTrial struct {
 	mu sync.Mutex
-	// ended is nil unless a trial is under way.
-	ended chan struct{}
-	last  error
-	dueAt time.Time
+	// ended is nil unless a trial is under way, which has trial to itself.
+	ended          chan struct{}
+	trial          blob.Trial
+	last           error
+	beganAt, dueAt time.Time
 }
 
 // outcome begins a trial if one is due, and waits for that until ctx ends.
@@ -39,7 +43,10 @@ func (t *StoreTrial) outcome(ctx context.Context, c *client.Client) error {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.ended != nil && t.last == nil {
+	switch {
+	case t.ended != nil && time.Since(t.beganAt) > hangTime:
+		return fmt.Errorf("%w: %w", blob.ErrTakesNoSaves, errStoreSilent)
+	case t.ended != nil && t.last == nil:
 		return errStoreSilent
 	}
 	return t.last
@@ -52,11 +59,11 @@ func (t *StoreTrial) begin(ctx context.Context, c *client.Client) chan struct{} 
 	if t.ended != nil || time.Now().Before(t.dueAt) {
 		return nil
 	}
-	t.ended = make(chan struct{})
+	t.ended, t.beganAt = make(chan struct{}), time.Now()
 	go func() {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), trialTime)
 		defer cancel()
-		isBucket, err := blob.TrySaving(ctx, c)
+		isBucket, err := t.trial.TrySaving(ctx, c)
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		if isBucket {
