@@ -2,6 +2,7 @@ package archive
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io"
 
@@ -49,18 +50,30 @@ func (p *placing) asPart() meta.Flags {
 func (p *putter) saveWhole(e *placing, content client.Content, save *meta.Request, inode uint64, replaced *meta.Attr) (*meta.Attr, error) {
 	save.Op, save.Flags = meta.OpSetAttr, meta.Abandon|e.Weight()
 	e.content = client.Content{Size: save.Size, Digest: save.Digest}
-	isNamed := false
+	isNamed, withName := false, replaced == nil && save.Size > 0 && !e.staysPart
 	file, err := p.save(content, func() (saved *meta.Attr, err error) {
-		saved, isNamed, err = p.savePart(e, save, inode, replaced == nil && save.Size > 0 && !e.staysPart)
+		saved, isNamed, err = p.savePart(e, save, inode, withName)
 		return saved, err
 	})
-	if err == nil && !isNamed {
+	switch {
+	case err == nil && !isNamed:
 		err = p.name(e, inode, replaced)
+	case withName && errors.Is(err, meta.OutcomeUnknown):
+		p.takeBack(e, inode)
 	}
 	if err == nil {
 		_, err = p.bulk.Do(p.ctx, &meta.Request{Op: meta.OpClose, Handle: save.Handle})
 	}
 	return file, err
+}
+
+// takeBack is for a file that may have its name, though the store has not confirmed its blob. Only its open handle keeps the vault
+// from locking it. The partial name goes first, since the rename may still be on its way. If this fails, the run has failed already.
+func (p *putter) takeBack(e *placing, inode uint64) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(p.ctx), lastNoteTime)
+	defer cancel()
+	_ = p.unlink(ctx, e, e.partial, inode)
+	_ = p.unlink(ctx, e, e.name, inode)
 }
 
 // savePart sends the rename along if it is told to. One that has failed is left to the caller, since it may only have come first.
