@@ -99,6 +99,26 @@ func TestAPutThatIsKilledAtAnyWriteLocksNothingUnfinished(t *testing.T) {
 	}
 }
 
+func TestAFileWhoseBlobIsNotConfirmedKeepsNoNameInAVault(t *testing.T) {
+	r := newRig(t)
+	r.shell("mkdir t; cd t; " + originals["a file"])
+	r.makeVault(time.Minute)
+	must(r.session.Mkdir(t.Context(), "/vault/d", 0o755))
+	assigned := must(r.client.GetXattr(t.Context(), "/", meta.StoreXattr))
+	var fields map[string]json.RawMessage
+	must(0, json.Unmarshal([]byte(assigned), &fields))
+	fields["edition"] = json.RawMessage(`"a-copy"`)
+	setCopy := meta.Request{Op: meta.OpSetXattr, At: meta.Root, Name: meta.StoreXattr, Value: string(must(json.Marshal(fields)))}
+	r.atEachWrite(func(_ int, write *meta.Call) {
+		if write.Op == meta.OpRename {
+			r.cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: setCopy})
+		}
+	})
+	_, err := Put(t.Context(), &Deposit{Session: r.session, Store: r.store}, r.local("t/f"), "/vault/d/f", r)
+	r.equal("whether its outcome is unknown", errors.Is(err, meta.OutcomeUnknown), true)
+	r.equal("the entries", r.find("/vault/d", Query{}), []string{"/vault/d"})
+}
+
 func TestAKillAfterAFailedRenameLocksNoPartialFile(t *testing.T) {
 	for name, script := range originals {
 		r := newRig(t)
@@ -289,24 +309,4 @@ func TestAKillAfterRefusedAttributesLocksNoWrongOnes(t *testing.T) {
 		r.settle()
 		r.expectWhole("/vault/d")
 	}
-}
-
-func TestAFileWhoseBlobIsNotConfirmedKeepsNoNameInAVault(t *testing.T) {
-	r := newRig(t)
-	r.shell("mkdir t; cd t; " + originals["a file"])
-	r.makeVault(time.Minute)
-	must(r.session.Mkdir(t.Context(), "/vault/d", 0o755))
-	assigned := must(r.client.GetXattr(t.Context(), "/", meta.StoreXattr))
-	var fields map[string]json.RawMessage
-	must(0, json.Unmarshal([]byte(assigned), &fields))
-	fields["edition"] = json.RawMessage(`"a-copy"`)
-	setCopy := meta.Request{Op: meta.OpSetXattr, At: meta.Root, Name: meta.StoreXattr, Value: string(must(json.Marshal(fields)))}
-	r.atEachWrite(func(_ int, write *meta.Call) {
-		if write.Op == meta.OpRename {
-			r.cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: setCopy})
-		}
-	})
-	_, err := Put(t.Context(), &Deposit{Session: r.session, Store: r.store}, r.local("t/f"), "/vault/d/f", r)
-	r.equal("whether its outcome is unknown", errors.Is(err, meta.OutcomeUnknown), true)
-	r.equal("the entries", r.find("/vault/d", Query{}), []string{"/vault/d"})
 }
