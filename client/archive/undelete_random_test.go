@@ -115,6 +115,8 @@ type story struct {
 	// hasOpened says that a directory's access has been set anew, and hasMovedDirectory that only privacy can be checked.
 	hasOpened, hasMovedDirectory bool
 	movesDirectories             bool
+	// opened has the paths of the directories whose access has been set anew.
+	opened []string
 }
 
 func pick[T any](random *rand.Rand, among ...T) T { return among[random.IntN(len(among))] }
@@ -207,7 +209,9 @@ func (s *story) spoil() {
 	case choice == 5 && s.isWild:
 		s.changed[a.Inode] = true
 		s.try(s.access(name, a.Type))
-		s.hasOpened = s.hasOpened || isDirectory(&a)
+		if isDirectory(&a) {
+			s.hasOpened, s.opened = true, append(s.opened, name)
+		}
 	case choice == 6 && s.movesDirectories && isDirectory(&a):
 		s.hasMovedDirectory = s.try(meta.Request{Op: meta.OpRename, Flags: meta.NoReplace, Path: name, ToPath: s.place("m", "n")}) || s.hasMovedDirectory
 	case choice == 6 && s.isWild && !isDirectory(&a):
@@ -318,7 +322,8 @@ func undoHistory(t *testing.T, seed uint64, movesDirectories bool) {
 		}
 		maps.DeleteFunc(s.failures, func(name string, err error) bool {
 			isInDoubt := s.linked[s.former[name].Inode] || s.former[name].Inode == 0
-			return err == errWasPrivate && isInDoubt || err == errNameShows && (s.hasOpened || s.hasMovedDirectory) ||
+			isBeneathOpened := slices.ContainsFunc(s.opened, func(dir string) bool { return strings.HasPrefix(name, dir+"/") })
+			return err == errWasPrivate && isInDoubt || err == errNameShows && (isBeneathOpened || s.hasMovedDirectory) ||
 				s.isWild && slices.Contains([]error{errNoDirectory, errOtherDirectory, errNowADirectory, errWasPrivate}, err)
 		})
 		s.failed(nil)
