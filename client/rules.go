@@ -21,6 +21,7 @@ type linkRules struct {
 	// known is 0 until heardAt.
 	known   meta.Rules
 	heardAt time.Duration
+	isAsked bool
 	// waiting has the tags of the calls that await the answer.
 	waiting []uint64
 }
@@ -37,10 +38,7 @@ func (r *linkRules) noteAccepted(needs meta.Rules) {
 func (c *cell) explainInvalid(k *call, l *link) {
 	switch rules := &l.rules; {
 	case rules.known == 0:
-		rules.waiting = append(rules.waiting, k.tag)
-		if len(rules.waiting) == 1 {
-			go c.learnRules(l)
-		}
+		c.awaitRules(k, l)
 	case rules.known < k.needs:
 		c.fail(k, fmt.Errorf("%w, and the request needs rules %d; see `ledgerline status`", ErrOlderRules, k.needs))
 	case k.sentAt < rules.heardAt:
@@ -50,32 +48,53 @@ func (c *cell) explainInvalid(k *call, l *link) {
 	}
 }
 
+// awaitRules lets a call wait only for statusTime, since the gateway may have stalled. The
+// question goes on, since its handshake takes longer over a long way, or in a crowd.
+func (c *cell) awaitRules(k *call, l *link) {
+	rules := &l.rules
+	if !rules.isAsked {
+		rules.isAsked = true
+		go c.learnRules(l)
+	}
+	rules.waiting = append(rules.waiting, k.tag)
+	if len(rules.waiting) == 1 {
+		time.AfterFunc(statusTime, func() { c.report(func() { c.endWaits(l, c.send) }) })
+	}
+}
+
+func (c *cell) endWaits(l *link, next func(*call)) {
+	waiting := l.rules.waiting
+	l.rules.waiting = nil
+	for _, tag := range waiting {
+		if k := c.calls[tag]; k != nil {
+			next(k)
+		}
+	}
+}
+
 // learnRules takes a gateway that cannot say for one that has refused the calls.
 func (c *cell) learnRules(l *link) {
-	known := c.askForRules(l.gateway)
+	known := c.askForRules(l)
 	c.report(func() {
-		waiting := l.rules.waiting
-		l.rules = linkRules{known: known, heardAt: now()}
-		for _, tag := range waiting {
-			switch k := c.calls[tag]; {
-			case k == nil:
-			case known == 0:
+		l.rules.known, l.rules.heardAt, l.rules.isAsked = known, now(), false
+		c.endWaits(l, func(k *call) {
+			if known == 0 {
 				c.retry(k, meta.NoMajority, 0)
-			default:
+			} else {
 				c.explainInvalid(k, l)
 			}
-		}
+		})
 	})
 }
 
 // askForRules returns 0 unless the gateway hears the leader. It keeps no connection, since every client may ask.
-func (c *cell) askForRules(gateway int) meta.Rules {
-	conn, err := c.gateways.open(gateway)
+func (c *cell) askForRules(l *link) meta.Rules {
+	conn, err := c.gateways.open(l.gateway)
 	if err != nil {
 		return 0
 	}
 	defer conn.Close()
-	ctx, cancel := context.WithTimeout(c.ctx, statusTime)
+	ctx, cancel := context.WithTimeout(l.ctx, handshakeTime)
 	defer cancel()
 	heard, err := api.NewCellClient(conn).Status(ctx, new(emptypb.Empty))
 	if err != nil || heard.Stale {

@@ -2,6 +2,8 @@ package client_test
 
 import (
 	"errors"
+	"io"
+	"net"
 	"sync"
 	"testing"
 
@@ -54,6 +56,58 @@ func TestARequestThatMeetsTheSwitchIsSentAgain(t *testing.T) {
 		return gatewaytest.Answered
 	})
 	must(dial(t, cell, ample).Do(t.Context(), &meta.Request{Op: meta.OpAudit}))
+}
+
+// The question's connection is held up until the request has been sent again, which takes a second.
+func TestAQuestionForTheRulesOutlastsTheWaitOfItsRequest(t *testing.T) {
+	cell := gatewaytest.StartUnder(t, 1, meta.Rules8)
+	front := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer front.Close()
+	var mu sync.Mutex
+	var held []net.Conn
+	isLinked := false
+	pass := func(near net.Conn) {
+		defer near.Close()
+		far, err := net.Dial("tcp", cell.Gateways[0].Address)
+		if err != nil {
+			return
+		}
+		go func() {
+			_, _ = io.Copy(far, near)
+			far.Close()
+		}()
+		_, _ = io.Copy(near, far)
+	}
+	go func() {
+		for near, err := front.Accept(); err == nil; near, err = front.Accept() {
+			mu.Lock()
+			if isLinked {
+				held = append(held, near)
+			} else {
+				go pass(near)
+			}
+			mu.Unlock()
+		}
+	}()
+	cell.DecideWithCaches(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		mu.Lock()
+		defer mu.Unlock()
+		if calls[0].Op == meta.OpAudit {
+			for _, near := range held {
+				go pass(near)
+			}
+			held, isLinked = nil, true
+		}
+		return gatewaytest.Answered
+	})
+	config := must(client.LoadConfig(cell.Config(gatewaytest.User)))
+	config.Cells[0].Gateways[0] = front.Addr().String()
+	c := must(client.Dial(t.Context(), config, client.Options{Patience: ample}))
+	defer c.Close()
+	_, err := c.Do(t.Context(), &meta.Request{Op: meta.OpAudit})
+	if !errors.Is(err, client.ErrOlderRules) {
+		t.Errorf("got %v", err)
+	}
 }
 
 func TestASessionThatSendsUnansweredGivesUpNoWriteThatIsUnderWay(t *testing.T) {
