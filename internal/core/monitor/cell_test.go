@@ -10,6 +10,7 @@ import (
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/lab/nodetest"
+	"ledgerline/meta"
 )
 
 const ratedLoad = 10_000
@@ -36,6 +37,8 @@ type cell struct {
 	// gatewayUnheard loses the gateway's echoes, though its links stay up.
 	gatewayUnheard bool
 	gatewayClosed  bool
+	// gatewayRules, unless 0, are the last that the sender of those echoes has.
+	gatewayRules meta.Rules
 
 	// These are what the gateway has been told.
 	view     *wire.View
@@ -162,7 +165,9 @@ func (c *cell) deliver(from *node.Peer, letter nodetest.Letter) {
 		if !c.gatewayUnheard {
 			echo := letter.GetPing().Echo()
 			echo.GetEcho().Closed = c.gatewayClosed
-			c.monitor(from.ID).Receive(gateway, echo)
+			sender := *gateway
+			sender.LastRules = c.gatewayRules
+			c.monitor(from.ID).Receive(&sender, echo)
 		}
 	case letter.To == gateway.ID:
 		c.tellGateway(letter.Message)

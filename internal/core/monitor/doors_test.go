@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"ledgerline/internal/core/node"
+	"ledgerline/meta"
 )
 
 func (c *cell) leaseMillisIn(span node.Ticks) uint64 {
@@ -28,6 +29,16 @@ func TestLeaseTimeStandsStillWhileTheOnlyGatewayTakesItsLeave(t *testing.T) {
 		t.Errorf("%d ms of lease time passed while nobody could renew", passed)
 	}
 	c.gatewayClosed = false
+	c.expectTimeToReconnect()
+}
+
+func TestLeaseTimeStandsStillWhileTheOnlyGatewayLacksTheRules(t *testing.T) {
+	c := newCell(t)
+	c.gatewayRules = meta.NewestRules - 1
+	if passed := c.leaseMillisIn(3 * node.Second); passed > 160 {
+		t.Errorf("%d ms of lease time passed while nobody could renew", passed)
+	}
+	c.gatewayRules = 0
 	c.expectTimeToReconnect()
 }
 

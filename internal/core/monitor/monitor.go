@@ -209,7 +209,9 @@ func (m *Monitor) logControl(c *wire.Control) {
 
 // Receive implements node.Actor.
 func (m *Monitor) Receive(from *node.Peer, message *wire.Message) {
-	m.doors.hear(from, message)
+	if !lacksRules(from, wire.RulesOf(m.state)) { // no client can renew through such a gateway
+		m.doors.hear(from, message)
+	}
 	if from.Kind == node.Monitor && !m.replica.meet(from) {
 		return
 	}
