@@ -22,6 +22,8 @@ var (
 
 	errNeedsOwnPath = errors.New("the target names a directory, so add the file's name to its end")
 	errOtherKind    = errors.New("its copy's name is taken, and only one of the two is a directory")
+	// errNotComparable is for a locked copy whose digest the cell hides.
+	errNotComparable = errors.New("you may not read its copy, so it cannot be compared")
 	// errLongerThanSize is for the files of /proc, and of some network and FUSE file systems.
 	errLongerThanSize = errors.New("it holds more than its size says; copy it to a disk first")
 )
@@ -292,6 +294,8 @@ func (p *putter) examine(s *source, found *meta.Attr) (kept *meta.Attr, err erro
 	switch {
 	case kept != nil || err != nil:
 		return kept, err
+	case isLocked(found) && found.Digest == meta.HiddenDigest && isAlike(found, &s.opened):
+		return nil, fmt.Errorf("%w: %w", meta.Retained, errNotComparable)
 	case isLocked(found):
 		return nil, fmt.Errorf("%w: %s", meta.Retained, why)
 	case matches:
