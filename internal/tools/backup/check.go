@@ -120,7 +120,7 @@ func (j Job) CheckLive(ctx context.Context, cells []Live, lost Lost) (reports []
 			if err != nil {
 				return err
 			}
-			reports[e.cell].require(!isLost, "the root holds %.300q, but clients are not led to it; `ledgerline volumes adopt` mends that if the name is undecided, and otherwise an export and an import", t.name)
+			reports[e.cell].require(!isLost, "the root holds %.300q, but clients are not led to it; `ledgerline volumes adopt` or `drop` mends that, or else an export and an import", t.name)
 		}
 		return nil
 	})
