@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"slices"
@@ -49,19 +50,26 @@ func NotedLife(cell string, dirs ...string) *wire.Life {
 		}
 		noted := new(wire.Life)
 		text, _ := os.ReadFile(filepath.Join(dir, lifeDir, cell)) // without it, the monitors tell of the life again
-		_, err := fmt.Sscanln(string(text), &noted.At, &noted.BeganAt, &noted.RecoveredThrough)
-		if err == nil && noted.At > latest.At {
+		_, err := fmt.Sscan(string(text), &noted.At, &noted.BeganAt, &noted.RecoveredThrough)
+		if err == nil && string(text) == noteOf(noted) && noted.At > latest.At {
 			latest = noted
 		}
 	}
 	return latest
 }
 
-func noteLife(dir, cell string, life *wire.Life) error {
+// noteOf ends with a checksum, since all wardens and monitors believe the largest number that any note shows.
+func noteOf(life *wire.Life) string {
+	numbers := fmt.Sprint(life.At, life.BeganAt, life.RecoveredThrough)
+	return fmt.Sprintf("%s %08x\n", numbers, crc32.ChecksumIEEE([]byte(numbers)))
+}
+
+// NoteLife notes a cell's latest life in a folder, in the place of any other.
+func NoteLife(dir, cell string, life *wire.Life) error {
 	// A folder that is just being replaced must not be made again.
 	_, err := os.Stat(dir)
 	if err == nil {
-		err = disk.Replace(osdisk.Dir(dir), lifeDir+"/"+cell, fmt.Appendln(nil, life.At, life.BeganAt, life.RecoveredThrough))
+		err = disk.Replace(osdisk.Dir(dir), lifeDir+"/"+cell, []byte(noteOf(life)))
 	}
 	if err != nil {
 		return err
@@ -81,7 +89,7 @@ func (g *cellGroup) noteLife() (err error) {
 	g.lives.notedAt = time.Now()
 	for _, dir := range []string{g.warden.dir, g.warden.ordersDir} {
 		if latest.At != 0 && dir != "" && NotedLife(g.name, dir).At < latest.At {
-			err = errors.Join(err, noteLife(dir, g.name, latest))
+			err = errors.Join(err, NoteLife(dir, g.name, latest))
 		}
 	}
 	return err

@@ -81,7 +81,7 @@ func NoteFounding(dir, cell string) error {
 // PermitAgain is Permit on an operator's word, which outweighs the note.
 func PermitAgain(dir, cell string, until time.Time) error {
 	// With such a note, even an empty one, the monitors begin a new life.
-	err := noteLife(dir, cell, NotedLife(cell, dir))
+	err := NoteLife(dir, cell, NotedLife(cell, dir))
 	if err == nil {
 		err = osdisk.Dir(dir).Remove(FoundedDir + "/" + cell)
 	}

@@ -24,6 +24,7 @@ func TestOnlyFailuresThatKeepEndingInstancesWhichHadLastedAreDamage(t *testing.T
 		"a disk that fails for a bit":           {diskFails, minUptime / 2, 0},
 		"kills":                                 {"kill -KILL $$", 2 * minUptime, 0},
 		"requests for a stack dump":             {fmt.Sprint("exit ", process.ExitDumped), 2 * minUptime, 0},
+		"such requests just after each start":   {fmt.Sprint("exit ", process.ExitDumped), minUptime / 2, 0},
 		"a panic that comes late":               {"exit 2", 2 * minUptime, relapsesForDamage},
 		"a panic at each pass of a day's audit": {"exit 2", 24 * time.Hour, relapsesForDamage},
 		"an error that hides the disk's":        {"exit 1", 2 * minUptime, relapsesForDamage},

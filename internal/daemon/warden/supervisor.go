@@ -369,6 +369,8 @@ func (sv *supervisor) recordExit(ctx context.Context, c *child, instance uint64,
 		// However often that happens, it says nothing against the data.
 		sv.failures++
 		sv.update(func(s *state) { s.versions.stopped = s.build.program })
+	} else if c.status.ExitCode() == process.ExitDumped && !diskFailed {
+		sv.failures++ // only for the wait before the next start
 	} else if !c.wasKilled() || diskFailed {
 		sv.failures++
 		signal(sv.failed)

@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -63,8 +62,7 @@ func TestARecoveryFollowsALifeFromTheFutureByMoreThanItsTerms(t *testing.T) {
 func TestARecoveryFollowsTheLifeThatAMachineHasNoted(t *testing.T) {
 	p := newPast(t).runTo(30)
 	m := p.machine(t.TempDir())
-	note := filepath.Join(m.Dir, "latest-life", p.cell.Name)
-	if os.MkdirAll(filepath.Dir(note), 0o700) != nil || os.WriteFile(note, []byte("9000000000000 0 0\n"), 0o600) != nil {
+	if warden.NoteLife(m.Dir, p.cell.Name, &wire.Life{At: 9_000_000_000_000}) != nil {
 		t.Fatal("cannot write the note")
 	}
 	log, _ := p.decide(Choices{}, p.seatsAt(30)...)
