@@ -44,6 +44,23 @@ func (mgr *Manager) unwanted() uint64 {
 	return through
 }
 
+// leastMarkAt is how far the store's files must be once it has a checkpoint. What they lack takes room later, when no
+// refusal can stop it, so it must fit in this executor's share of the room above the disk's reserve.
+func (mgr *Manager) leastMarkAt(number uint64) uint64 {
+	process := mgr.view.Member(mgr.self.ID).GetProcess()
+	if process == nil || process.KeepBytes == nil || !mgr.whole() {
+		return 0
+	}
+	var bytes uint64
+	for ; number > mgr.oldest && mgr.held[number] != nil; number-- {
+		bytes += uint64(mgr.held[number].size)
+		if bytes > *process.KeepBytes {
+			return number
+		}
+	}
+	return 0
+}
+
 // forget drops the checkpoints that neither a peer nor this store's own recovery can need.
 func (mgr *Manager) forget() {
 	through := min(mgr.unwanted(), mgr.oldest, mgr.applied)

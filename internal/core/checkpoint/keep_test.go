@@ -87,3 +87,28 @@ func TestAnExecutorWithLittleRoomLeavesTheKeepingToTheOthers(t *testing.T) {
 	absentee.away = false
 	c.awaitCurrent(absentee)
 }
+
+func TestAStoreLagsByNoMoreThanItsDiskHasRoomFor(t *testing.T) {
+	const never, checkpoints = 1 << 30, 200
+	c := newCell(t, "a1", "b1")
+	roomy, tight := c.add("c1", habit{flushEvery: never}), c.add("d1", habit{flushEvery: never})
+	c.awaitCurrent(roomy)
+	c.awaitCurrent(tight)
+	c.churn(checkpoints)
+	room := tight.status().KeptBytes / 8
+	tight.process = &wire.Process{KeepBytes: &room}
+	roomy.process = &wire.Process{KeepBytes: new(100 * room)}
+	c.churn(checkpoints)
+	c.awaitCurrent(roomy)
+	c.awaitCurrent(tight)
+	lagOf := func(e *executor) (bytes uint64) {
+		oldest, _ := e.store.Marks()
+		for _, certificate := range c.certificates[oldest+1:] {
+			bytes += certificate.Size
+		}
+		return bytes
+	}
+	if lagOf(tight) > room || lagOf(roomy) <= 8*room {
+		t.Errorf("with room for %d bytes a store lags by %d, and with plenty by %d", room, lagOf(tight), lagOf(roomy))
+	}
+}

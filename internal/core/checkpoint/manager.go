@@ -369,6 +369,7 @@ func (mgr *Manager) apply(c *wire.Certificate, changes record.Batch) {
 	mgr.queued = c.Number
 	missing := mgr.resync.missing()
 	audit := c.Audit != nil && mgr.whole() && c.Number > mgr.auditAfter && (mgr.executing || c.Number+staleAudit > mgr.view.GetCertified())
+	leastMark := mgr.leastMarkAt(c.Number)
 	var oldest uint64
 	var digest *wire.Statement
 	mgr.onStore(func() (err error) {
@@ -376,6 +377,10 @@ func (mgr *Manager) apply(c *wire.Certificate, changes record.Batch) {
 			digest, err = mgr.audit(c)
 		}
 		oldest, _ = mgr.store.Marks()
+		if err == nil && oldest < leastMark {
+			err = mgr.store.Flush()
+			oldest, _ = mgr.store.Marks()
+		}
 		return err
 	}, func() {
 		if digest != nil {
