@@ -6,7 +6,7 @@
 
 **Cause.** A store's files may lag by a minute. That minute takes its room after the refusals have begun, and can be larger than the reserve.
 
-**Fix.** A store is flushed once the checkpoints that its files lack are larger than its executor's share of the room above the reserve. In the same run 133 MiB then stayed free.
+**Fix.** A store is flushed once the checkpoints that its files lack are larger than its executor's share of the room above the reserve. In three such runs, 70 to 139 MiB then stayed free.
 
 **Cost.** Stores flush more often on a disk with less room than a minute of their writes. That was not measured.
 
