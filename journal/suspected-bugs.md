@@ -81,9 +81,12 @@ The remainders that lose data or answer wrongly are also in [the known issues](.
 - Seen: rounds stay `unchecked` after one liar, after some rebuilds of an active beside two or three standbys, and once after random slowness with no liar. It was not traced whether a standby could have checked them.
 - Seen: a liar's lateness counts against its machine, so two variants that withheld replies in turn had a well machine called slow. With every standby slow, a seat stayed vacant for 11 s. Three slow gateways gave 9,300 unknown outcomes, before LIM10 was fixed.
 - Seen on starved cores: lease time ran at 70 to 75% of its pace. `lsm` was ejected as late during mass removals beside a lapsing trash, and `isam` took twice the others' processor time on a backlog of it.
+- `admit` must send all staged revocations, up to 3.7 MB, within one patience, so a slow link may keep a cell down. `status`, `admit` and `cert revoke` give a new connection only one second.
+- A link that has learnt "rules 8" calls an invalid request `ErrOlderRules` after the switch, until one that needs rules 9 succeeds.
+- Seen once: a zeroed `recovered/CELL` kept its monitor down, and the alarm said only that it was away. Below half the reserve, root's truncation through a mount waited 30 to 60 s and gave `EIO`.
 - With one far monitor, a dead holder's cache lease may hold a write for over the promised half second.
 - A gateway with no view yet takes the audit log for off, and so lets a user's old client connect for a second or two.
-- A store that crashes a newly installed program at its start, with no bad sector, is blamed on the release. Damage to `cluster.toml`, layouts and the authority was not tried.
+- A store that crashes a newly installed program at its start, with no bad sector, is blamed on the release. A flipped bit in `admin/authority.pem` is reported as another cluster's `keys/authority.pem`.
 - The stores of a life that has no number, as one that 0.7.0 began, are not set aside, and may stop the cell until they are moved.
 - A store that missed two recoveries is judged only by the last, so rounds that the first gave up may be deleted. The advice to remove a monitor's data folder also removes its `before-recovery-TIME`.
 - Not tried: an abandoned recovery whose new machines have booted, and an import over a machine's folder that still has the note of a life, which names no cluster.

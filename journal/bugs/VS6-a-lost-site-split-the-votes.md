@@ -8,4 +8,6 @@
 
 **Fix.** Those that are still heard stand in turn, and each is left the time that its majority needs ([the steps, and what is left](../a-lost-site.md)).
 
+**Rerun.** Its script passed on a machine at a load of 200, where eight cuts each took one term and 0.68 to 1.23 s; two were over the promised second. At a load of 400 it had failed, with a cut of two terms and 2.7 s. It was not rerun on an idle machine.
+
 **Test.** `sim.TestTheLossOfTheLeadersSiteTakesOneElection`.
