@@ -23,6 +23,7 @@ func (j *joiner) founding() *wire.Founding {
 
 // newLife returns the least term of the life that the monitors are about to begin, or 0, and those whose layouts differ from this one's.
 // With a monitor of an earlier release among them they begin as that release does, since it would not record the life.
+// That monitor counts as differing if a life is known to have committed, which would end one without a number at once.
 func (j *joiner) newLife() (term uint64, differing []rejoin.ID) {
 	if j.m.replica.standing().Used {
 		return 0, nil
@@ -31,11 +32,11 @@ func (j *joiner) newLife() (term uint64, differing []rejoin.ID) {
 	for _, name := range j.m.peers() {
 		peer := j.m.idOf(name)
 		standing := j.peers[peer].standing
-		if !j.gate.Heard(peer) || standing.Used || standing.Founding == nil {
+		if !j.gate.Heard(peer) || standing.Used || standing.Founding == nil && j.m.life == 0 {
 			return 0, nil
 		}
-		term = max(term, standing.Founding.BeginsAt)
-		if decodeChange(standing.Founding.Founders) != membersOf(j.m.cell) {
+		term = max(term, standing.Founding.GetBeginsAt())
+		if standing.Founding == nil || decodeChange(standing.Founding.Founders) != membersOf(j.m.cell) {
 			differing = append(differing, peer)
 		}
 	}

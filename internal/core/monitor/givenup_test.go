@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"ledgerline/internal/core/monitor/state"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/lab/nodetest"
@@ -42,5 +43,25 @@ func TestALiarCannotSecondARoundThatARecoveryGaveUp(t *testing.T) {
 				t.Errorf("the alarms are %q", alarms)
 			}
 		})
+	}
+}
+
+// The cell went on after the folders had been gathered.
+func TestTwoVariantsRefuteARecoveryThatWasToLoseNothing(t *testing.T) {
+	const round = 1 << 20
+	hash := bytes.Repeat([]byte{1}, sha256.Size)
+	for holders, refutes := range map[string]bool{"a1 b1": true, "a1 a2": false} {
+		c := newCell(t)
+		first := state.First(c.layout).State
+		first.LosslessRecovery = recoveredAt
+		c.recoverFrom(first, c.monitors...)
+		for _, id := range strings.Fields(holders) {
+			c.executor(id).head = &wire.Head{Round: round, Hash: hash, Signature: wire.SignRound(c.monitors[0].env.Sign, 0, round, hash)}
+		}
+		c.openMonitors()
+		c.run(3 * node.Second)
+		if alarms := strings.Join(c.view.Alarms, "; "); strings.Contains(alarms, "is stale") != refutes {
+			t.Errorf("with %s ahead, the alarms are %q", holders, alarms)
+		}
 	}
 }

@@ -30,15 +30,19 @@ func (l *leader) HashOf(round uint64) []byte {
 	return nil
 }
 
-// Replaces implements logcheck.Log. Without it a liar could also hide a round from the recovery, and then stop the cell by showing it.
+// Replaces implements logcheck.Log. A recovery that was to lose nothing has given up no round,
+// so two variants can refute it until it has made one of its own.
 func (l *leader) Replaces(head *wire.Head) bool {
 	dated, _ := wire.SplitRoundSignature(head.Signature)
-	return len(head.Signature) > 0 && dated < l.state.RecoveredAt
+	return len(head.Signature) > 0 && dated < l.state.RecoveredAt && !l.state.EndsWithLosslessRecovery()
 }
 
-// Signed implements logcheck.Log.
+// Signed implements logcheck.Log. A signature from before a recovery proves nothing, since a liar may have hidden that round.
 func (l *leader) Signed(head *wire.Head) bool {
 	recoveredAt, signature := wire.SplitRoundSignature(head.Signature)
+	if recoveredAt < l.state.RecoveredAt {
+		return false
+	}
 	signed := wire.SignedRound(recoveredAt, head.Round, head.Hash)
 	signers := []*node.Peer{l.env.Self()}
 	for _, id := range l.peers() {

@@ -49,7 +49,7 @@ func (l *leader) leapIsLossless() bool {
 	if l.electedOnAWord || l.check.RestsOnAWord() || !l.lastLeapIsMended() && s.LosslessLeap != s.LeaptAt {
 		return false
 	}
-	return s.EndsWithRecovery() && s.LosslessRecovery == s.RecoveredAt
+	return s.EndsWithLosslessRecovery()
 }
 
 // seededMillis of the line are more than the numbers that an import draws for its forwards.

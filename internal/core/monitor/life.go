@@ -2,7 +2,6 @@ package monitor
 
 import (
 	"fmt"
-	"slices"
 
 	"ledgerline/internal/core/monitor/rejoin"
 	"ledgerline/internal/core/node"
@@ -115,20 +114,14 @@ func (j *joiner) awaitsFellows() bool {
 	return 2*fellows <= len(j.m.cell.Monitors)
 }
 
-// hidesFrom reports whether an inquiry must wait. The term and the end of an untried log would stop the life that it was to replace.
+// hidesFrom reports whether an inquiry must wait. The term and the end of an untried log would stop the life that it was to replace,
+// and so would an empty monitor that took them for its floor.
 func (j *joiner) hidesFrom(inquiry *wire.Inquiry) bool {
 	last := positionOf(inquiry.Last)
 	if last.Index == rejoin.GenesisIndex {
-		return j.m.isOutlived() || j.awaitsFellows() && j.hearsFormerLog()
+		return j.m.isOutlived() || j.awaitsFellows()
 	}
 	return j.m.isOutlived() || j.isUntried() && uint64(last.Term) < j.m.state.RecoveredAt
-}
-
-func (j *joiner) hearsFormerLog() bool {
-	return slices.ContainsFunc(j.peers[:], func(peer inquirer) bool {
-		last := peer.standing.GetLast()
-		return last.GetIndex() > uint64(rejoin.GenesisIndex) && last.GetTerm() < j.m.state.RecoveredAt
-	})
 }
 
 // otherLife says why this monitor must not be admitted among the logs of its peers, after its name, or is empty.
@@ -142,7 +135,8 @@ func (j *joiner) otherLife() string {
 		return " has a recovered log that it finds on no majority of the monitors: install the same one on the others, with the same layout, and start them. " +
 			"If that recovery was given up, remove this monitor's data folder"
 	case differing != nil:
-		return " cannot begin the cell with " + j.m.describe(differing...) + ", whose layout differs: copy every machine its folder again, and run `ledgerline begin` on each"
+		return " cannot begin the cell with " + j.m.describe(differing...) + ", whose layout differs or whose release is older: " +
+			"install this release on every machine, copy each its folder again, and run `ledgerline begin` on each"
 	}
 	return ""
 }

@@ -74,3 +74,26 @@ func TestMonitorsWithDifferentLayoutsBeginNoLife(t *testing.T) {
 	}
 	c.expectNoLeader("whose layout differs")
 }
+
+// A life without a number would take itself for a former one at its first round.
+func TestNoLifeBeginsBesideAnOlderMonitorOnceOneHasANumber(t *testing.T) {
+	c := newCell(t)
+	c.layout.Life, c.layout.BeginsAt = recoveredAt, recoveredAt+1
+	for _, m := range c.monitors {
+		m.env = nodetest.New(t, m.env.Self())
+	}
+	c.monitors[0].env.OnSend = func(letter nodetest.Letter) {
+		if standing := letter.GetStanding(); standing != nil {
+			standing.Founding = nil
+		}
+	}
+	c.openMonitors()
+	c.expectNoLeader("whose release is older")
+	c.monitors[0].env = c.monitors[0].env.AfterPowerCut()
+	c.monitors[0].env.OnSend = nil
+	c.openMonitors()
+	c.run(3 * node.Second)
+	if c.view.GetTerm() <= recoveredAt || c.view.GetRound() == 0 {
+		t.Errorf("after its upgrade, the view is %v", c.view)
+	}
+}

@@ -191,3 +191,30 @@ func TestARecoveryThatReachedOneMonitorDoesNotDisturbTheCell(t *testing.T) {
 		t.Error(errors.Join(violations...))
 	}
 }
+
+// The two boot before the others. Of three monitors they would be a majority.
+func TestARecoveryThatWasGivenUpSetsNoFloorForAnEmptyMonitor(t *testing.T) {
+	t.Parallel()
+	violations := stageLives(t, func(c cast) {
+		monitors := c.sitesOf(node.Monitor)
+		if len(monitors) == 3 {
+			return
+		}
+		c.trouble(3*time.Second, c.sites...)
+		for _, m := range monitors[2:] {
+			c.switchOff(m.machine, 2*time.Second, true)
+		}
+		c.bringBack(map[*site]*simdisk.Disk{monitors[0]: newDisk(), monitors[1]: newDisk()}, monitors[:2]...)
+		c.installRecovery(monitors[0], c.nextLife())
+		c.intercept = func(from *process, m *wire.Message) *wire.Message {
+			if m.GetStanding().GetTerm() >= wire.LeastLife {
+				c.violate(Durable, "%s passes on the recovery's term", from.self.ID)
+			}
+			return m
+		}
+		c.runUntil(c.now + 5*time.Second)
+	})
+	if violations != nil {
+		t.Error(errors.Join(violations...))
+	}
+}

@@ -35,6 +35,8 @@ type Log struct {
 	Restored []string
 	// Layout is the encoded wire.CellLayout that it was made for. There is none under `up`, or from release 0.7.0.
 	Layout []byte
+	// Reached has the last round that each executor was gathered with, by machine and ID. There is none from release 0.7.0.
+	Reached map[string]map[string]uint64
 }
 
 // RecoveredAt returns the time of the recovery, which is the least term of the new log.
@@ -70,13 +72,14 @@ func Install(m Machine, log *Log) (steps []string, err error) {
 		return steps, err
 	}
 	installed := map[string]uint64{}
-	for _, f := range Gather(m).Folders {
+	folders := Gather(m).Folders
+	for _, f := range folders {
 		if f.RecoveredAt > first.RecoveredAt {
 			return steps, fmt.Errorf("%s has the log of a later recovery than this one", f.Name)
 		}
 		installed[f.Name] = f.RecoveredAt
 	}
-	err = checkLeftOut(m, log)
+	err = cmp.Or(checkLeftOut(m, log), checkUnchanged(m, log, first, folders))
 	if err != nil {
 		return steps, err
 	}

@@ -53,6 +53,39 @@ func checkFollows(m Machine, first *wire.State) error {
 	return nil
 }
 
+// reachedIn returns the last round that any folder of each executor holds.
+func reachedIn(folders []*Folder) map[string]uint64 {
+	reached := map[string]uint64{}
+	for _, f := range folders {
+		if f.isMonitors() {
+			continue
+		}
+		_, last := roundsIn(f)
+		for _, c := range f.Certificates {
+			last = max(last, c.GetRound())
+		}
+		reached[f.Node] = max(reached[f.Node], last)
+	}
+	return reached
+}
+
+// checkUnchanged refuses a machine that has gained rounds since it was gathered, which the log lacks and its report did not name.
+func checkUnchanged(m Machine, log *Log, first *wire.State, folders []*Folder) error {
+	gathered, wasGathered := log.Reached[m.Name]
+	hasLog := slices.ContainsFunc(folders, func(f *Folder) bool { return f.RecoveredAt == first.RecoveredAt })
+	if !wasGathered || hasLog || m.latestLife() == first.RecoveredAt {
+		return nil // in the last two cases, the rounds may be this log's own
+	}
+	reached := reachedIn(folders)
+	for _, n := range m.Cell.Nodes {
+		if reached[n.ID] > max(gathered[n.ID], first.RecoveredThrough) {
+			return fmt.Errorf("%s has gone on to round %d since %s was gathered, so this log may lack confirmed writes: "+
+				"stop every warden, gather on every machine again, and run `ledgerline recover` with the new files", n.ID, reached[n.ID], m.Name)
+		}
+	}
+	return nil
+}
+
 // noteLife takes the signed copy of the state in an executor's folder.
 func (p *Plan) noteLife(f *Folder, s *wire.State) {
 	p.latestLife = max(p.latestLife, s.Life().At)

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,7 +11,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wal"
 	"ledgerline/internal/core/wire"
+	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/internal/daemon/warden"
 )
 
@@ -103,6 +106,37 @@ func TestTheReportNamesAbsentMachinesThatAreAMajority(t *testing.T) {
 		_, report := p.decide(acceptLoss, p.seatsAt(30)...)
 		if strings.Contains(report, "host-of-m1, host-of-m2 are a majority") != named || strings.Contains(report, "are a majority") != named {
 			t.Errorf("with %d away:\n%s", absent, report)
+		}
+	}
+}
+
+func TestALogIsNotInstalledWhereTheCellHasGoneOnSinceItWasGathered(t *testing.T) {
+	for name, given := range map[string]struct {
+		journaled                    uint64
+		wasGathered, hasLog, refuses bool
+	}{
+		"unchanged":           {journaled: 30, wasGathered: true},
+		"gone on":             {journaled: 31, wasGathered: true, refuses: true},
+		"gone on in this log": {journaled: 31, wasGathered: true, hasLog: true},
+		"given up":            {journaled: 31},
+	} {
+		p := newPast(t).runTo(30)
+		log, _ := p.decide(Choices{}, p.seatsAt(30)...)
+		m := p.machine(t.TempDir())
+		if !given.wasGathered {
+			delete(log.Reached, m.Name)
+		}
+		if given.hasLog {
+			must(Install(m, log))
+		}
+		journal := must(wal.Open(osdisk.Dir(warden.DataDir(m.Dir, p.cell.Name, "e1")), "journal", nil))
+		must(journal.Append(must(proto.Marshal(p.runTo(31).rounds[given.journaled-1]))))
+		if err := errors.Join(journal.Write(), journal.Close()); err != nil {
+			t.Fatal(err)
+		}
+		steps, err := Install(m, log)
+		if (err != nil) != given.refuses || (steps == nil) != given.refuses {
+			t.Errorf("%s: the steps are %q, and the error is %v", name, steps, err)
 		}
 	}
 }

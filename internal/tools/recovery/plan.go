@@ -42,6 +42,9 @@ type Plan struct {
 	// confirmed is as in Gathered, by machine.
 	confirmed map[string]map[string]voter.Confirmed
 
+	// reached is as in Log.
+	reached map[string]map[string]uint64
+
 	// latestLife is the highest that any machine or folder knows of, and lives has that of each folder which shows one.
 	latestLife uint64
 	lives      map[*Folder]*wire.Life
@@ -147,6 +150,7 @@ func (p *Plan) firstState() *state.State { return state.First(new(p.cell.Describ
 func (p *Plan) takeFolders(gathered []*Gathered) error {
 	heard := map[string]bool{}
 	p.confirmed = map[string]map[string]voter.Confirmed{}
+	p.reached = map[string]map[string]uint64{}
 	for _, g := range gathered {
 		if g.Origin != p.origin {
 			return fmt.Errorf("what was gathered on %s is not of this cluster's %s", g.Machine, p.cell.Name)
@@ -158,6 +162,7 @@ func (p *Plan) takeFolders(gathered []*Gathered) error {
 		p.latestLife = max(p.latestLife, g.Life)
 		p.folders = append(p.folders, g.Folders...)
 		p.confirmed[g.Machine] = p.marksIn(g)
+		p.reached[g.Machine] = reachedIn(g.Folders)
 	}
 	for _, n := range p.cell.Nodes {
 		if n.Kind != node.Gateway && !heard[n.Machine] && !slices.Contains(p.unheardMachines, n.Machine) {
@@ -444,7 +449,7 @@ func (p *Plan) Log(now time.Time) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	log := &Log{Origin: p.origin, State: encoded, LeftOut: p.choices.Without, Restored: p.choices.Restore}
+	log := &Log{Origin: p.origin, State: encoded, LeftOut: p.choices.Without, Restored: p.choices.Restore, Reached: p.reached}
 	for _, round := range p.history.replayed() {
 		log.Rounds = append(log.Rounds, round.Round)
 	}

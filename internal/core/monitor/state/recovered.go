@@ -60,6 +60,11 @@ func Recovered(kept *wire.State, certificates []*wire.Certificate, through, reco
 // EndsWithRecovery reports whether the last round is the last that a recovery took over.
 func (s *State) EndsWithRecovery() bool { return s.RecoveredAt != 0 && s.Round == s.RecoveredThrough }
 
+// EndsWithLosslessRecovery is EndsWithRecovery, for one whose folders showed that it lost nothing.
+func (s *State) EndsWithLosslessRecovery() bool {
+	return s.EndsWithRecovery() && s.LosslessRecovery == s.RecoveredAt
+}
+
 // inForce returns the part of this round's control entry that takes effect. A round
 // that a recovery took over speaks of seats and of checkpoints that the new log
 // does not have, and what it revokes may be in the kept copy already.
