@@ -13,7 +13,7 @@
 - **The news travels** in monitors' inquiries and answers, between monitors and wardens, and between wardens. A warden notes it with the data and with its orders.
 - **A store's life is in the monitors' signed copy of their state**, which every executor already keeps. The warden reads it before each start.
 
-Every new field is one that 0.7.0 ignores and keeps, so none of this waits for a switch of rules. Monitors among which one runs 0.7.0 begin without a number.
+Every new field is one that 0.7.0 ignores and keeps, so none of this waits for a switch of rules. Monitors among which one runs 0.7.0 begin without a number, or [wait for its upgrade](bugs/SE2-a-beginning-beside-0.7.0.md) if they know of a life that has one.
 
 ## What lost
 

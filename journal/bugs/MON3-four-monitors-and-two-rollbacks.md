@@ -1,6 +1,6 @@
 # MON3: four monitors answer from a stale log after two rollbacks
 
-**Found by** independent testing of the monitors across partitions on 1270936f. It is open where both machines have booted, and the proof below has had no second reader yet.
+**Found by** independent testing of the monitors across partitions on 1270936f. It is open where both machines have booted. The proof below holds only for copies that were taken while the third monitor was already away.
 
 **How it showed.** While D was cut off, A, B and C confirmed a write. The disks of A and B were then put back, and they booted. D was reachable again, and C cut off. With no operator, A, B and D denied the write.
 
@@ -36,5 +36,13 @@ After the power cut they must serve, and without W. So they do after the rollbac
 | Go by a clean shutdown, or by the two copies' different ages | A snapshot of a running disk is what a power cut leaves. One disk may be rolled back, so the ages may differ. |
 | Ask the clients | Those that lived through it are asked. A cell cannot wait for clients that may never return. |
 | A counter that is not rolled back, in a TPM or in the store of contents | This is outside the histories above, and would work. Each write, or each absence of a machine, would have to reach it first, and a cell would have to reach it to start. A virtual TPM is restored with its machine, and a cell need have no store. |
+
+## What the proof leaves out
+
+A second reader found no flaw for s < a ≤ b, in a cluster of just these four machines. Two cases are outside it, and a fix for them has yet to be tried:
+
+- **Both copies are older than D's absence**, as last night's snapshots are. D may then have seen A and B each save later rounds, or restart. No power cut with one rollback leaves such disks, so the three could wait for C and keep both promises.
+  They do not: on real processes they denied the write here too. Nothing records how far each monitor had got, so two logs that were put back look like two that lag.
+- **The cluster has other machines.** Their executors, and their gateways' marks, may have seen W. The three then do not run alike.
 
 **Test.** `sim.TestFourMonitorsLoseNoWriteToTwoRollbacksWhileItsThirdHolderIsAway`, which has the build tag `known`.
