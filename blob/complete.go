@@ -77,7 +77,7 @@ func (in *inspection) checkAll(ctx context.Context) (err error) {
 func (in *inspection) checkFiles(ctx context.Context, each func(ctx context.Context, visit func(file *meta.Attr, path string)) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(inspectWidth)
-	check := func(file *meta.Attr, path string) {
+	check := func(file *meta.Attr, path string, verify func(context.Context, origin, *meta.Attr, string) error) {
 		o, isBlob := blobOf(file)
 		if !isBlob || in.isVerified(o.name) {
 			return
@@ -86,14 +86,14 @@ func (in *inspection) checkFiles(ctx context.Context, each func(ctx context.Cont
 		if path != "" {
 			whose = fmt.Sprintf("%q, inode %d, points at", path, file.Inode)
 		}
-		group.Go(func() error { return in.verifyFile(ctx, o, file, whose) })
+		group.Go(func() error { return verify(ctx, o, file, whose) })
 	}
 	var parts partFinder
 	err := each(ctx, func(entry *meta.Attr, path string) {
 		parts.meet(entry)
-		check(entry, path)
+		check(entry, path, in.verifyFile)
 	})
-	parts.each(func(part *meta.Attr) { check(part, "") })
+	parts.each(func(part *meta.Attr) { check(part, "", in.verifyUnlessLost) }) // whoever can make symlinks can make one up
 	return cmp.Or(group.Wait(), err)
 }
 
@@ -213,6 +213,16 @@ func (in *inspection) verifyFile(ctx context.Context, o origin, file *meta.Attr,
 	err = in.compare(ctx, o, digest, whose)
 	if err == nil {
 		in.excuse(o, whose, "differs from its digest in the former store too")
+	}
+	return err
+}
+
+// verifyUnlessLost is verifyFile, but excuses a blob that the former store lacks too.
+func (in *inspection) verifyUnlessLost(ctx context.Context, o origin, file *meta.Attr, whose string) error {
+	err := in.verifyFile(ctx, o, file, whose)
+	if errors.Is(err, ErrIncomplete) && in.former != nil && errors.Is(in.former.find(ctx, o.name), fs.ErrNotExist) {
+		in.excuse(o, whose, "the former store lacks too")
+		return in.former.Reachable(ctx)
 	}
 	return err
 }

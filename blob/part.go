@@ -38,6 +38,9 @@ func contentsOf(entry *meta.Attr) *meta.Attr {
 	return entry
 }
 
+// LocatorOf returns that of a file, or of the part that a symlink notes. It is empty for any other entry.
+func LocatorOf(entry *meta.Attr) string { return contentsOf(entry).Locator }
+
 // partFinder meets a cluster's entries in any order.
 type partFinder struct {
 	anchors map[uint64]bool

@@ -3,9 +3,7 @@ package blob
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -56,12 +54,7 @@ func (in *inspection) checkTrash(ctx context.Context) error {
 				return nil
 			}
 			whose := fmt.Sprintf("%q in the trash, inode %d, points at", t.Name, t.Attr.Inode)
-			err := in.verifyFile(ctx, o, &t.Attr, whose)
-			if errors.Is(err, ErrIncomplete) && in.former != nil && errors.Is(in.former.find(ctx, o.name), fs.ErrNotExist) {
-				in.excuse(o, whose, "the former store lacks too")
-				return in.former.Reachable(ctx)
-			}
-			return err
+			return in.verifyUnlessLost(ctx, o, &t.Attr, whose)
 		})
 	}
 	for cell := 0; err == nil && cell < len(gauges); cell++ {

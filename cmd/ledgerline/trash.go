@@ -260,8 +260,8 @@ func (d *droppedBlobs) add(t *meta.Trashed) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.count++
-	if t.Attr.Locator != "" {
-		d.locators = append(d.locators, strings.Clone(t.Attr.Locator))
+	if locator := blob.LocatorOf(&t.Attr); locator != "" {
+		d.locators = append(d.locators, strings.Clone(locator))
 	}
 	if len(d.locators) == droppedAtOnce {
 		d.flush()
