@@ -84,6 +84,7 @@ The remainders that lose data or answer wrongly are also in [the known issues](.
 - `admit` must send all staged revocations, up to 3.7 MB, within one patience, so a slow link may keep a cell down. `status`, `admit` and `cert revoke` give a new connection only one second.
 - A link that has learnt "rules 8" calls an invalid request `ErrOlderRules` after the switch, until one that needs rules 9 succeeds.
 - Seen once: a zeroed `recovered/CELL` kept its monitor down, and the alarm said only that it was away. Below half the reserve, root's truncation through a mount waited 30 to 60 s and gave `EIO`.
+- LIM2's script has passed twice since 1270936f, both times on busy cores; in the second the lead moved. No change was aimed at it, so it stays a known issue until it has been run on idle ones.
 - With one far monitor, a dead holder's cache lease may hold a write for over the promised half second.
 - A gateway with no view yet takes the audit log for off, and so lets a user's old client connect for a second or two.
 - A store that crashes a newly installed program at its start, with no bad sector, is blamed on the release. A flipped bit in `admin/authority.pem` is reported as another cluster's `keys/authority.pem`.
@@ -97,6 +98,8 @@ The remainders that lose data or answer wrongly are also in [the known issues](.
 - Seen: a user's `mv`, `put` or `get` of a tree that is denied at a lookup leaves no event. A refused `put` is logged under the partial file's name. `history -r` has neither an event nor a gap for a file that is changed through a hard link elsewhere.
 - Seen: in a held vault, a completed upload leaves its `.ledgerline-upload-…` directory.
 - A revocation that was made without the authority's folder, or the `cert issue` of 0.7.0, still keeps the revoked S3 key at the next issue.
+- Seen: a GET or HEAD in a vault reads every directory above the object in turn, which took 14 s for a key of 255 names on a busy machine. Another program's path of over 256 names gives `KeyTooLongError`.
+- A repeated PUT of a cold object gets 500. A replaced part whose record in the trash goes before its upload ends waits for a sweep.
 - `x-amz-acl: private` is accepted in a shared bucket, and the object takes the bucket's bits.
 - Lines of two true receipts of one path can be spliced, since nothing ties a receipt's proofs together.
 - A removed part of the log's index is made again only after another event. A front end never dials again after `ErrRolledBack`, and logs no 500 or 503 for one key of a batch delete.
