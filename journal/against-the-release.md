@@ -225,3 +225,17 @@ Each ran once on 3099dbd7, sown, with its stock faults, which end in the first 7
 - **Single stalls of under a second** decided 3 of the 18 stock runs of this release without the audit log: 358 on `leases`, 692 on `deposit` and 99 on `ingest`. None fell in the second of a fault, and the host withheld nothing then. Writes suffer more than reads,
   which suggests the disk, and the first version met one too (557). None was traced.
 - **`rearrange` is short of processor time.** It takes 25 cores, with a fifth of the machine idle, and its median read is 15 to 47 ms.
+
+## The cost of the first fixes of 0.8.0
+
+1270936f and 576fedfd ran alternately on 32 cores, with `ledgerline-lab run WORKLOAD --seed N --duration 35 --no-verify` and the seeds 9100 to 9102. Memory was not touched beforehand.
+The host withheld a fifth or more of the processor time in most runs, so the waits show no difference either way. No run had a wrong answer, an unknown outcome or a false ejection.
+
+| Workload | Commit | Worst window, ms | Median write, ms | Cores | Withheld |
+|---|---|---|---|---|---|
+| `ingest` | 1270936f | ∞ (219,676 refused), 322, 57 | 169, 30, 16 | 17.9, 18.2, 17.7 | 25%, 17%, 7% |
+| `ingest` | 576fedfd | 193, 148, 815 | 69, 49, 14 | 18.1, 18.3, 17.7 | 25%, 20%, 0.3% |
+| `leases` | 1270936f | 299, 133, 27 | 38, 31, 12 | 16.6, 16.6, 16.4 | 22%, 21%, 0.3% |
+| `leases` | 576fedfd | 741, 74, 26 | 45, 24, 12 | 16.3, 16.3, 14.4 | 27%, 20%, 0.2% |
+
+The 815 ms came on a quiet host, and is not traced. Single stalls of that size were seen before these fixes, but the changed pacing of the logs and stores (DSK7) is not ruled out.

@@ -79,6 +79,8 @@ func (r *replica) hearCandidate(message *raftpb.Message, last rejoin.Position) b
 			r.silence = max(r.silence, silenceTicks)
 		}
 		r.backOff()
+	case r.awaitsOwnVote():
+		return false
 	case r.lead() != rejoin.Nobody:
 		v.early[from] = message
 	case r.campaigns > 1 || !isNew || v.hasYielded: // later ones keep their spacing, since they may be failing for want of time
@@ -98,4 +100,10 @@ func (r *replica) hearCandidate(message *raftpb.Message, last rejoin.Position) b
 // isCanvassing reports whether this monitor's own pre-vote is still under way.
 func (r *replica) isCanvassing() bool {
 	return r.raft.BasicStatus().RaftState == raft.StatePreCandidate && r.silence < r.campaignAt
+}
+
+// awaitsOwnVote reports whether this monitor is a candidate whose vote for itself is still being written. It may have won
+// already, and can help no other election before that write ends. So it neither stands again nor grants a pre-vote.
+func (r *replica) awaitsOwnVote() bool {
+	return uint64(r.folder.Term) < r.term() && r.raft.BasicStatus().RaftState == raft.StateCandidate
 }

@@ -334,7 +334,7 @@ func (r *replica) tick() {
 // campaignIsDue goes by what the disks take now. So no disk is too slow for an election,
 // and the wait for one that hangs ends as soon as it recovers, or is no longer needed.
 func (r *replica) campaignIsDue() bool {
-	return r.silence > silenceTicks && r.silence >= r.campaignAt+r.syncAllowance()+r.deference()
+	return r.silence > silenceTicks && r.silence >= r.campaignAt+r.syncAllowance()+r.deference() && !r.awaitsOwnVote()
 }
 
 func (r *replica) jitter() node.Ticks { return 1 + node.Ticks(node.Draw(r.m.env)%uint64(node.Tenth/2)) }
