@@ -445,9 +445,12 @@ func TestAUserOverHerPaceStaysWithHerGatewayUntilItFails(t *testing.T) {
 			t.Errorf("she has moved: %+v", stayed)
 		}
 		b.set(0, faults["paused"])
-		b.offer(1000, time.Second)
-		if left := b.tally(); left.got[1] < stayed.got[1]+500 {
-			t.Errorf("she has not left a paused gateway: %+v", left)
+		// Refusals earn no credit for a race, so hers may wait for lastingTrouble.
+		b.offer(1000, lastingTrouble+latestOverdue)
+		b.cell.mu.Lock()
+		defer b.cell.mu.Unlock()
+		if b.cell.link.gateway != 1 {
+			t.Error("she has not left a paused gateway")
 		}
 	})
 }

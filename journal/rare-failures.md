@@ -217,3 +217,18 @@ A tie now stands until the replays have really outweighed it. The cost is that w
 A second reader found one more cost. If a liar backs a seat that was rightly outvoted, and an honest replayer is unheard for a moment, the tie that this begins now lasts until the replays end.
 That takes two faulty variants, and ends by itself. The refusal below lasts at most 30 s for each recall, and a copy is recalled three times. With four copies that kept returning and crashing, it came to 349 s in all.
 An alarm without a tie also ends when a copy returns to replay. `--distrust` is then refused with that reason, and no longer taken for another order. Both have tests on the monitor's control, which failed before.
+
+## Rates on f15c3369
+
+The tests that had changed since fdd81a9d were repeated. Those of earlier changes were not.
+
+| Tests | Runs | Median for one test | Failed |
+|---|---|---|---|
+| 342 of the class `timed`, three times as crowded as in CI | 13,114 | 23 | 5, all of one test |
+| 30 of the class `cell`, which take under 40 s | 375 | 16 | 0 |
+
+- `TestAUserOverHerPaceStaysWithHerGatewayUntilItFails` was that one, with 5 of 68. It demanded a move within half a second, and a client that has only been refused has no credit to race before then. It now allows 0.7 s of its simulated time, and passed 300 runs.
+- `TestTheHeaviestNameIsRefusedFirst` failed in one whole run after a sync of 117 ms, and in 1 of 40 repeats after steps of 300 and 681 ms. That looks like F4b. **It is not mended**, and the test is unchanged.
+- `TestVaultsAndQuotasOnARealCell` failed once at a load average of 400: its mount was still in use after SIGTERM. The cause is not known, and 20 repeats passed.
+- One whole run at a load average of 300 to 400 had 20 failures. Three causes were real, and are mended. The rest look like starvation, which is not proved.
+- `sim.TestClientsSeeAnElectionOnlyAsAWait/hung_disk` is 6 ms over its limit with seed 36 of 40, before and after [the fix of elections](bugs/a-candidate-threw-away-a-won-election.md). CI runs seeds 0 to 2.
