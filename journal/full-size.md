@@ -180,3 +180,15 @@ A challenger was named twice. One took over only when the holder was killed, and
 
 - **The waits.** A write makes seven hops, and on these machines each takes 4.5 ms, and 25 in the slowest 1%. So 50 ms at the p99 needs machines with their own cores and a real network, which we have not had.
 - **One slow seat slows the cell, and a cold standby cannot relieve it.** A standby should keep its store warm, and a challenger that is healthy should be tried before the cell refuses. That is the next thing to build.
+
+## One cell again
+
+One cell of 167 million files, on machines of its own, refused a fifth of the rated load whenever a seat's machine was slow. With no stage full, a read took 34 ms and a write 44.
+One machine cannot answer these, since it has no network, no room for nine such stores, and a kernel that reclaims nothing while memory is free.
+
+1. Which stages have those 34 ms, and how much of them is the network alone?
+2. Why does a seat read 45 MB/s from a store that fits in its memory? Does a store stay warm if it is read again and again, and what does that gain?
+3. What holds a rebuild to 380,000 files a second?
+
+A second run, on the code that is changed for slow machines, then asks whether the cell refuses anything through faults and slowed machines, and what gives way at a higher load.
+Each executor needs a machine of 8 cores, and 40,000 connections need eight gateways and eight generators.

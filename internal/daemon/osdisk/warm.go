@@ -17,6 +17,10 @@ const (
 	neighboursPerRest = 4
 	// Memory is spare while one part in so many is free.
 	freeParts = 8
+	// A kernel that reclaims idle pages commonly lets them lie for two minutes. See journal/stores-stay-warm.md.
+	warmEvery = 45 * time.Second
+	// Nobody waits for a later pass, so it takes about a tenth of a core.
+	leastLaterRest = time.Millisecond
 )
 
 // A Warming reads a folder's files into the page cache, a piece at a time. It passes over what it cannot read.
@@ -25,6 +29,8 @@ type Warming struct {
 	ShareBytes int64
 	// Neighbours is the number of other folders that may be warmed from the same device.
 	Neighbours int
+
+	leastRest time.Duration
 }
 
 // Start works in the background. No file is in use once stop has returned.
@@ -33,11 +39,27 @@ func (w Warming) Start(folder Dir) (stop func()) {
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
-		w.run(ctx, folder, memoryIsSpare)
+		passes := time.NewTicker(warmEvery)
+		defer passes.Stop()
+		w.keep(ctx, folder, memoryIsSpare, passes.C)
 	}()
 	return func() {
 		cancel()
 		<-ended
+	}
+}
+
+// keep reads the folder again whenever a pass is due. That fetches what the cache has lost, and keeps the rest from
+// looking idle. Those passes have no share: where memory is short, the kernel knows better which pages are of use.
+func (w Warming) keep(ctx context.Context, folder Dir, isSpare func() bool, due <-chan time.Time) {
+	for {
+		w.run(ctx, folder, isSpare)
+		w.ShareBytes, w.leastRest = 0, leastLaterRest
+		select {
+		case <-due:
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 
@@ -73,7 +95,7 @@ func (w Warming) run(ctx context.Context, folder Dir, isSpare func() bool) {
 
 func (w Warming) rest(ctx context.Context, took time.Duration) {
 	select {
-	case <-time.After(took * time.Duration(w.Neighbours) / neighboursPerRest):
+	case <-time.After(max(w.leastRest, took*time.Duration(w.Neighbours)/neighboursPerRest)):
 	case <-ctx.Done():
 	}
 }
