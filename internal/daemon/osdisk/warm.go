@@ -41,7 +41,7 @@ func (w Warming) Start(folder Dir) (stop func()) {
 		defer close(ended)
 		passes := time.NewTicker(warmEvery)
 		defer passes.Stop()
-		w.keep(ctx, folder, memoryIsSpare, passes.C)
+		w.keep(ctx, folder, memoryIsSpare, func() bool { return await(ctx, passes.C) })
 	}()
 	return func() {
 		cancel()
@@ -51,15 +51,11 @@ func (w Warming) Start(folder Dir) (stop func()) {
 
 // keep reads the folder again whenever a pass is due. That fetches what the cache has lost, and keeps the rest from
 // looking idle. Those passes have no share: where memory is short, the kernel knows better which pages are of use.
-func (w Warming) keep(ctx context.Context, folder Dir, isSpare func() bool, due <-chan time.Time) {
-	for {
+func (w Warming) keep(ctx context.Context, folder Dir, isSpare, awaitPass func() bool) {
+	w.run(ctx, folder, isSpare)
+	w.ShareBytes, w.leastRest = 0, leastLaterRest
+	for awaitPass() {
 		w.run(ctx, folder, isSpare)
-		w.ShareBytes, w.leastRest = 0, leastLaterRest
-		select {
-		case <-due:
-		case <-ctx.Done():
-			return
-		}
 	}
 }
 
@@ -87,16 +83,19 @@ func (w Warming) run(ctx context.Context, folder Dir, isSpare func() bool) {
 			began := time.Now()
 			_, err = f.ReadAt(piece, at)
 			read += min(warmPieceBytes, entry.Size-at)
-			w.rest(ctx, time.Since(began))
+			await(ctx, time.After(max(w.leastRest, time.Since(began)*time.Duration(w.Neighbours)/neighboursPerRest)))
 		}
 		return err
 	})
 }
 
-func (w Warming) rest(ctx context.Context, took time.Duration) {
+// await reports whether the time came before the context ended.
+func await(ctx context.Context, due <-chan time.Time) bool {
 	select {
-	case <-time.After(max(w.leastRest, took*time.Duration(w.Neighbours)/neighboursPerRest)):
+	case <-due:
+		return true
 	case <-ctx.Done():
+		return false
 	}
 }
 

@@ -90,3 +90,30 @@ func TestWarmingThatIsStoppedReadsNoFurtherPiece(t *testing.T) {
 		t.Errorf("%d bytes were read, and not the one piece under way", got)
 	}
 }
+
+func TestALaterPassFetchesWhatTheCacheLostWhileMemoryIsSpare(t *testing.T) {
+	for name, c := range map[string]struct {
+		want    int
+		isSpare bool
+	}{
+		"memory is spare": {isSpare: true, want: 2 * coldFileBytes},
+		"memory is short": {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			folder, own, _ := coldFolder(t)
+			passes := 0
+			Warming{ShareBytes: 2 * coldFileBytes}.keep(t.Context(), folder, func() bool { return c.isSpare }, func() bool {
+				passes++
+				if passes == 1 {
+					if err := folder.Settle(); err != nil {
+						t.Fatal(err)
+					}
+				}
+				return passes == 1
+			})
+			if got := cachedBytes(t, own...); got != c.want {
+				t.Errorf("%d bytes are in the cache, and not %d", got, c.want)
+			}
+		})
+	}
+}
