@@ -8,18 +8,18 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A standby reads next to nothing, so its cache stays as Settle left it. Given a seat, it would fetch its store
-// in single blocks, so many at once that every sync on the device waits behind them. See journal/cold-successors.md.
+// A standby reads next to nothing, so its cache stays as Settle left it, or dwindles. Given a seat, it would fetch its
+// store in single blocks, so many at once that every sync on the device waits behind them. See journal/cold-successors.md.
 
 const (
 	warmPieceBytes = 512 << 10
 	// For so many neighbours, the device is left alone for as long as each piece took. Nine folders then have three pieces in flight.
 	neighboursPerRest = 4
 	// Memory is spare while one part in so many is free.
-	freeParts = 8
+	freeParts = 32
 	// A kernel that reclaims idle pages commonly lets them lie for two minutes. See journal/stores-stay-warm.md.
 	warmEvery = 45 * time.Second
-	// Nobody waits for a later pass, so it takes about a tenth of a core.
+	// Nobody waits for a later pass, so those of a machine take about a tenth of a core together.
 	leastLaterRest = time.Millisecond
 )
 
@@ -53,7 +53,7 @@ func (w Warming) Start(folder Dir) (stop func()) {
 // looking idle. Those passes have no share: where memory is short, the kernel knows better which pages are of use.
 func (w Warming) keep(ctx context.Context, folder Dir, isSpare, awaitPass func() bool) {
 	w.run(ctx, folder, isSpare)
-	w.ShareBytes, w.leastRest = 0, leastLaterRest
+	w.ShareBytes, w.leastRest = 0, leastLaterRest*time.Duration(1+w.Neighbours)
 	for awaitPass() {
 		w.run(ctx, folder, isSpare)
 	}
@@ -75,7 +75,7 @@ func (w Warming) run(ctx context.Context, folder Dir, isSpare func() bool) {
 		defer f.Close()
 		// The kernel would read megabytes ahead, and into large pages, all of which a store's small write makes dirty.
 		err = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RANDOM)
-		for at := int64(0); err == nil && at < entry.Size && ctx.Err() == nil; at += warmPieceBytes {
+		for at := int64(0); err == nil && at < entry.Size && ctx.Err() == nil && isLinked(f); at += warmPieceBytes {
 			if read >= w.ShareBytes && !isSpare() {
 				end()
 				break
@@ -97,6 +97,12 @@ func await(ctx context.Context, due <-chan time.Time) bool {
 	case <-ctx.Done():
 		return false
 	}
+}
+
+// isLinked is false once the store has deleted the file, whose blocks are freed only when it is closed.
+func isLinked(f *os.File) bool {
+	var stat unix.Stat_t
+	return unix.Fstat(int(f.Fd()), &stat) == nil && stat.Nlink > 0
 }
 
 func memoryIsSpare() bool {

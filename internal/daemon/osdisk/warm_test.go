@@ -117,3 +117,16 @@ func TestALaterPassFetchesWhatTheCacheLostWhileMemoryIsSpare(t *testing.T) {
 		})
 	}
 }
+
+func TestWarmingLetsGoOfAFileThatIsDeleted(t *testing.T) {
+	folder, own, _ := coldFolder(t)
+	pieces := 0
+	Warming{}.run(t.Context(), folder, func() bool {
+		pieces++
+		_, _ = os.Remove(own[0]), os.Remove(own[1])
+		return true
+	})
+	if pieces != 1 {
+		t.Errorf("%d pieces were read, and not the one under way", pieces)
+	}
+}
