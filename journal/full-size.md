@@ -192,3 +192,48 @@ One machine cannot answer these, since it has no network, no room for nine such 
 
 A second run, on the code that is changed for slow machines, then asks whether the cell refuses anything through faults and slowed machines, and what gives way at a higher load.
 Each executor needs a machine of 8 cores, and 40,000 connections need eight gateways and eight generators.
+
+### The first of these runs
+
+**On quiet machines the cell carried the rated load through a kill, and a read took 18 ms and a write 27. One seat's slow machine still made it refuse 828,000 requests.** No answer was wrong. Nothing was read back.
+
+The code was ca4cafae. It took 28 virtual machines with 194 cores, for 19 minutes and 60 core-hours: nine executors on 8 cores and 32 GB, three monitors on 6, eight gateways on 5 and eight generators on 8.
+Each run drew from 40 million of the files. Every figure is from one run. The hosts withheld 2 to 9% from the mean machine of each job, and up to 46% from one.
+
+*The limit* is counted from the network as it was. `scripts/observe` timed the kernels' own round trips beside the load: 2.1 to 2.5 ms between servers, and 3.5 from a gateway, whose tunnel carried 12,000 packets a second.
+So a hop takes 1.2 ms at least, or 1.75 to or from a gateway. A read has four of the latter and one of the former, and a write also Raft's round trip and two syncs of 0.7 ms.
+
+| Phase | It took | The limit | Half; 90%; the last | The mean machine until then, in % of its cores | Why the last were last |
+|---|---|---|---|---|---|
+| Sowing nine stores | 290 s | 26 s: 0.8 million files a core-second, on 8 cores | 254; 290; 290 s | Ours 20, sending 2, disk 2, withheld 2, idle 76 | More work for one thread: `lsm` and `pagelog` load on 1.1 and 1.4 cores, and `isam`, which took 146 s, on 2.5. |
+| `leases`, 40,000 connections, a kill | A read 18.3 ms and a write 26.8; 54 and 64 at the p99. None refused. Three votes after 220 ms. | 8 and 12 ms | | A seat: ours 34, sending 8, disk 1, withheld 2, idle 53. The leader: 21, 20, 1, 7, 49. A gateway: 18, 30, 0, 6, 47. | The network. The slowest 1% of traced reads took 30 ms, of which 23 were in three hops. |
+| The same over 16 connections | 13.5 and 20.7 ms; 35 and 42 | 5 and 8 ms, with hops of 0.95 | | A seat: 35, 6, 2, 1, 54. The leader: 18, 17, 1, 4, 58. A gateway: 5, 9, 0, 1, 85. | The same |
+| `ingest`, 40,000 connections | **828,000 refused**, all in 35 s. Otherwise 18 and 26 ms. | 8 and 12 ms | | The slow seat then: 42, 1, 1, **43**, 12. The quiet one: 38, 8, 2, 2, 48. | A slower machine, and waiting for it. See below. |
+| A rebuild of `lsm`, half of it beside `ingest` | 202 s, or 830,000 files a second | 26 s | | 20, 8, 2, 1, 70 | One worker loads the store, and it was 87% busy. |
+
+| A typical request of `leases`, in ms | A read | A write | Over 16 connections |
+|---|---|---|---|
+| From the client into a bundle, and its reply back: the rest of the whole | 7.5 | 7.8 | 4.2; 3.8 |
+| Three hops inside the cell | 7.6 | 7.4 | 5.7; 5.6 |
+| At the leader, waiting for a round or a placement | 0.9 | 2.1 | 0.7; 2.3 |
+| The commit | | 4.9 | 4.2 |
+| In the second seat to answer | 1.3 | 4.0 | 1.9; 4.3 |
+
+1. **Most of the 34 ms was the machines of that day.** Here four fifths of a read are hops, and each takes about twice the kernels' own. A packet is what costs: a gateway's tunnel took 1.5 cores, and the gateway 0.9.
+   What is ours is the spacing of bundles and rounds, and the queues in a seat, where a round's work is under 2 ms.
+2. **The disk reads were the kernel's reclaimer,** and [stores now stay warm](stores-stay-warm.md). That hardly moved the typical wait.
+3. **A rebuild was held by the one worker that loads the store,** and not by its pacing: `lsm` spent 45% of its time in `Load`, and 12% in filling its live tables.
+
+**The slow seat** came by itself. Its host withheld 3.5 of its 8 cores for 40 s, and 1.8 from a second seat. The cell slowed to 82,000 a second, which kept that seat's lag at 70 to 320 ms, and so short of *behind*.
+No challenger was named for 38 s, while four standbys were idle on quiet machines. The one that then was took over in 2.2 s, and the refusals ended.
+
+**More load.** The cell answered 150,000 a second after 20 and 29 ms, and 180,000 after 23 and 32. At 220,000 the one thread of each gateway's tunnel was full and lost packets, and 629,000 requests ended as unknown. The seats still had 2.8 idle cores, and nobody was ejected.
+
+**What each variant's profile says,** as shares of a seat's processor time under `ingest`:
+
+| Variant | Reads | Plans | Execution | The store | What should change |
+|---|---|---|---|---|---|
+| `lsm`, while it lagged | 7% | 49% | 13% | 11% | It runs each write ahead as a guess, which is 29% of its time. On `leases` it took 3.9 cores where the others took 2.4 to 2.7, so it is the first to lag. It should guess less when it is short of cores, and load on several threads. |
+| `btree` | 35% | 17% | 16% | 11% | Fetching for plans is 23%, and a third of that is system calls for cached pages. |
+| `isam` | 30% | 20% | 20% | 7% | Its look-ahead is 13%, most of it waiting for memory. Nothing stands out. |
+| `pagelog` | 21% | 21% | 14% | 21% | Its store's upkeep, and 12 GB of memory beside the largest store. It should load on several threads too. |
