@@ -209,7 +209,7 @@ So a hop takes 1.2 ms at least, or 1.75 to or from a gateway. A read has four of
 | `leases`, 40,000 connections, a kill | A read 18.3 ms and a write 26.8; 54 and 64 at the p99. None refused. Three votes after 220 ms. | 8 and 12 ms | | A seat: ours 34, sending 8, disk 1, withheld 2, idle 53. The leader: 21, 20, 1, 7, 49. A gateway: 18, 30, 0, 6, 47. | The network. The slowest 1% of traced reads took 30 ms, of which 23 were in three hops. |
 | The same over 16 connections | 13.5 and 20.7 ms; 35 and 42 | 5 and 8 ms, with hops of 0.95 | | A seat: 35, 6, 2, 1, 54. The leader: 18, 17, 1, 4, 58. A gateway: 5, 9, 0, 1, 85. | The same |
 | `ingest`, 40,000 connections | **828,000 refused**, all in 35 s. Otherwise 18 and 26 ms. | 8 and 12 ms | | The slow seat then: 42, 1, 1, **43**, 12. The quiet one: 38, 8, 2, 2, 48. | A slower machine, and waiting for it. See below. |
-| A rebuild of `lsm`, half of it beside `ingest` | 202 s, or 830,000 files a second | 26 s | | 20, 8, 2, 1, 70 | One worker loads the store, and it was 87% busy. |
+| A rebuild of `lsm` beside the load | 202 s, or 830,000 files a second | 26 s | | 20, 8, 2, 1, 70 | One worker loads the store, and it was 87% busy. |
 
 | A typical request of `leases`, in ms | A read | A write | Over 16 connections |
 |---|---|---|---|
