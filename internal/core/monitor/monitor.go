@@ -251,6 +251,7 @@ func (m *Monitor) Receive(from *node.Peer, message *wire.Message) {
 		m.fitness.Echoed(from.ID, body.Echo)
 	case *wire.Message_Processes:
 		m.census.Watch(body.Processes)
+		m.census.Time(from.ID, body.Processes, m.env.Now())
 		m.onlookers[from.ID] = len(body.Processes.Processes) == 0
 		m.answerWarden(from.ID, body.Processes)
 	case *wire.Message_Status:

@@ -19,7 +19,8 @@ import (
 )
 
 const (
-	reportEvery = 100 * time.Millisecond
+	// reportEvery is out of step with the 100 ms in which a control group is throttled, so that the reports meet every phase of that.
+	reportEvery = time.Second / 11
 	// restTicks spaces the reports of a machine that has no node in the cell (journal/machines-without-a-node.md).
 	restTicks = 15
 )
@@ -162,7 +163,7 @@ func (g *cellGroup) attend(ctx context.Context) error {
 			if g.choice.Committed != g.config.Load().committed {
 				g.follow(ctx, mesh, g.configInForce())
 			}
-		case <-ticker.C:
+		case due := <-ticker.C:
 			if g.choice.Unclaimed && !g.awaitsClaim() {
 				g.follow(ctx, mesh, g.takeOrders(g.orders))
 			}
@@ -173,13 +174,13 @@ func (g *cellGroup) attend(ctx context.Context) error {
 			g.review()
 			g.renoteLife()
 			if g.unreported++; g.unreported >= restTicks || !g.rests() {
-				g.report(mesh)
+				g.report(mesh, due)
 			}
 		case <-g.changed:
-			g.report(mesh)
+			g.report(mesh, time.Now())
 		case told := <-g.lives.news:
 			g.hearPeer(told)
-			g.report(mesh)
+			g.report(mesh, time.Now())
 			if g.choice.Committed != g.config.Load().committed {
 				g.follow(ctx, mesh, g.configInForce())
 			}
@@ -264,14 +265,15 @@ func (cfg *config) hasNodesHere() bool {
 	return slices.ContainsFunc(cfg.cell.Nodes, func(n cluster.Node) bool { return n.Machine == cfg.machine.Name })
 }
 
-func (g *cellGroup) report(mesh *link.Mesh) {
+// report is stamped with the moment at which it was due, from which the monitors measure the machine's pace.
+func (g *cellGroup) report(mesh *link.Mesh, due time.Time) {
 	g.unreported = 0
 	var described []*wire.Process
 	for _, sv := range g.supervisors {
 		described = append(described, sv.describe())
 	}
 	for _, monitor := range g.config.Load().described.Monitors {
-		processes := &wire.Processes{AskedAt: int64(g.now()), Processes: described}
+		processes := &wire.Processes{AskedAt: int64(due.Sub(g.began)), Processes: described}
 		g.choice.Tell(processes, g.sinceLink[monitor], g.proposed.Load().within(proposalLasts))
 		mesh.Send(monitor, &wire.Message{Body: &wire.Message_Processes{Processes: processes}, Life: g.lives.latest.Load().GetAt()})
 	}

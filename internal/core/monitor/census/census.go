@@ -2,6 +2,8 @@
 package census
 
 import (
+	"time"
+
 	"ledgerline/internal/core/incarnation"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
@@ -38,10 +40,12 @@ type Entry struct {
 	advancedAt node.Ticks
 	// watchedAt is when its warden last reported.
 	watchedAt node.Ticks
-	// startedAt is when its warden first told of its present process, and openingAt when that last said that it was opening its store.
-	startedAt, openingAt node.Ticks
 	// expectedAt is when it was last given a new place.
 	expectedAt node.Ticks
+
+	// A warden has a punctuality, and its nodes its delay. See pace.go.
+	punctuality    punctuality
+	delay, stalled time.Duration
 }
 
 // IsLinkedInPlace is Linked, unless the link is still that of the copy on a machine which the node has left.
@@ -76,6 +80,7 @@ func (c *Census) Link(peer *node.Peer, up bool) {
 		e.former = e.Peer
 	}
 	e.Peer, e.Linked = peer, up
+	e.punctuality = punctuality{} // it may have restarted, and its clock with it
 }
 
 // Hear notes an executor's status.
@@ -84,9 +89,7 @@ func (c *Census) Hear(from *node.Peer, status *wire.Status) {
 	if status.Applied != e.Status.GetApplied() {
 		e.advancedAt = c.ticks
 	}
-	if status.Opening != nil {
-		e.openingAt = c.ticks
-	}
+	e.noteStall(status, c.ticks)
 	e.Peer = from
 	e.Status = status
 	e.heardAt = c.ticks
@@ -98,9 +101,6 @@ func (c *Census) Watch(processes *wire.Processes) {
 		e := c.Of(process.Id)
 		if process.Incarnation/incarnation.Generation < e.Process.GetIncarnation()/incarnation.Generation {
 			continue // from a machine that the node has left
-		}
-		if process.Instance != e.Process.GetInstance() {
-			e.startedAt = c.ticks
 		}
 		e.Process = process
 		e.watchedAt = c.ticks
@@ -122,12 +122,6 @@ func (c *Census) Opening(id string) bool {
 	opening := c.Of(id).Status.GetOpening()
 	return c.Hears(id) && opening != nil && opening.Seconds < maxOpeningSeconds
 }
-
-// Running is how long a node's warden has told of its present process.
-func (c *Census) Running(id string) node.Ticks { return c.ticks - c.Of(id).startedAt }
-
-// OpenedIn is how much of that time it has taken to open its store.
-func (c *Census) OpenedIn(id string) node.Ticks { return max(c.Of(id).openingAt-c.Of(id).startedAt, 0) }
 
 // Silence is the time since an executor's last status.
 func (c *Census) Silence(id string) node.Ticks { return c.ticks - c.Of(id).heardAt }

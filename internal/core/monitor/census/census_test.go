@@ -2,6 +2,7 @@ package census
 
 import (
 	"testing"
+	"time"
 
 	"ledgerline/internal/core/incarnation"
 	"ledgerline/internal/core/node"
@@ -22,4 +23,42 @@ func TestTheLinkOfAFormerCopyDoesNotCountForANodeThatHasMoved(t *testing.T) {
 	expect("while its new copy starts", false)
 	c.Link(&node.Peer{ID: "g", Incarnation: moved}, true)
 	expect("with the new copy's link", true)
+}
+
+func TestAMachinesDelayIsWhatItsWardenOftenAddsToItsQuickest(t *testing.T) {
+	const every, ms = 100 * time.Millisecond, time.Millisecond
+	for name, test := range map[string]struct {
+		took func(report int) time.Duration
+		want time.Duration
+	}{
+		"far away":       {func(int) time.Duration { return 150 * ms }, 0},
+		"a slower clock": {func(i int) time.Duration { return time.Duration(i) * every / 5000 }, 0},
+		"one pause":      {func(i int) time.Duration { return time.Duration(i/998) * 300 * ms }, 0},
+		"stutters":       {func(i int) time.Duration { return time.Duration(i%3/2) * 40 * ms }, 40 * ms},
+	} {
+		c := New()
+		for i := range 1000 {
+			report := &wire.Processes{AskedAt: int64(time.Duration(i) * every), Processes: []*wire.Process{{Id: "e1"}}}
+			c.Watch(report)
+			c.Time("w1", report, time.Hour+time.Duration(i)*every+test.took(i))
+		}
+		if got := c.MachineDelay("e1"); (got - test.want).Abs() > ms {
+			t.Errorf("%s: the delay is %v, want %v", name, got, test.want)
+		}
+	}
+}
+
+func TestAWardenThatRestartsIsTimedAfresh(t *testing.T) {
+	c := New()
+	for life := range time.Duration(2) {
+		c.Link(&node.Peer{ID: "w1"}, true)
+		for i := range time.Duration(timedReports) {
+			report := &wire.Processes{AskedAt: int64(i * time.Second), Processes: []*wire.Process{{Id: "e1"}}}
+			c.Watch(report)
+			c.Time("w1", report, life*time.Hour+i*time.Second)
+		}
+	}
+	if delay := c.MachineDelay("e1"); delay != 0 {
+		t.Errorf("the delay is %v", delay)
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"ledgerline/internal/core/monitor/census"
 	"ledgerline/internal/core/monitor/judge"
@@ -65,6 +66,8 @@ type puppet struct {
 	down, damaged         bool
 	machine               string
 	outdated              bool
+	// wardenDelay, once it is set, is that of every other report on it.
+	wardenDelay *time.Duration
 	// habit is how it behaves while the cell runs: see work.
 	habit string
 	// turns is the habit that replaces it while it holds a seat.
@@ -144,7 +147,12 @@ func (c *cell) announce(p *puppet) {
 	if p.down {
 		process.Exited = p.instance
 	}
-	c.census.Watch(&wire.Processes{Processes: []*wire.Process{process}})
+	report := &wire.Processes{Processes: []*wire.Process{process}}
+	c.census.Watch(report)
+	if p.wardenDelay != nil {
+		report.AskedAt = int64(c.now.Duration() - *p.wardenDelay*time.Duration(c.now/roundTicks%2))
+		c.census.Time("the warden of "+p.id, report, c.now.Duration())
+	}
 	peer := p.peer()
 	c.census.Link(peer, !p.down)
 	if p.opening != nil {

@@ -4,8 +4,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
 )
 
 // threeMachines has all four variants without machine z.
@@ -29,44 +31,116 @@ func (c *cell) blames(machine string) bool {
 	return slices.ContainsFunc(c.control.View().Alarms, func(alarm string) bool { return strings.HasPrefix(alarm, "machine "+machine+" is slow") })
 }
 
-func TestASlowMachineGetsNoSeatForAWhile(t *testing.T) {
+// delayWarden has every other report of a machine's warden come late.
+func (c *cell) delayWarden(machine string, delay time.Duration) {
+	for _, p := range c.puppets {
+		if p.machine == machine {
+			p.wardenDelay = &delay
+		}
+	}
+}
+
+func (c *cell) on(machine string) (ids []string) {
+	for _, p := range c.puppets {
+		if p.machine == machine {
+			ids = append(ids, p.id)
+		}
+	}
+	return ids
+}
+
+// Only its executors are slow, so its warden shows nothing.
+func TestASlowMachinesSeatGoesToASoundOneAtTheFirstTryAndStaysThere(t *testing.T) {
+	for _, executors := range []string{
+		"a1@x b1@y c1@z d1@z a2@y b2@z c2@x d2@x a3@z",
+		"a1@x b1@y c1@z a2@y b2@z c2@z a3@z b3@x c3@y",
+		"a1@p b1@q c1@z d1@r a2@s b2@t c2@u d2@v a3@w",
+	} {
+		for _, speed := range []uint32{2 * fullLoad / 3, 2 * fullLoad / 7, 2 * fullLoad / 50} {
+			c := spread(executors)
+			c.runAt(fullLoad, 2*node.Second)
+			c.setSpeed(speed, c.on("z")...)
+			c.runAt(fullLoad, 5*node.Second)
+			if c.state.Holds("c1") || c.judge.Voting() < wire.SeatCount || c.state.DirectiveOf("c1").GetTerminated() != 0 {
+				t.Fatalf("at the speed %d, after %v: %s", speed, c.state.Ejections, c.status())
+			}
+			c.elect()
+			if seated := c.runWithSlowHolders(60); seated > 0 || len(c.state.Ejections) != 1 {
+				t.Fatalf("at the speed %d, z had a seat for %d s, after %v", speed, seated, c.state.Ejections)
+			}
+		}
+	}
+}
+
+func TestAMachineThatIsSlowOnlyInASeatIsTriedEverMoreSeldom(t *testing.T) {
 	c := spread(threeMachines)
-	c.runWithSlowHolders(15, "c1", "b2", "d2")
+	c.runWithSlowHolders(5, "c1", "b2", "d2")
 	c.elect()
-	seated := c.runWithSlowHolders(10)
-	if seated > 0 || len(c.state.Ejections) != 2 || !c.blames("z") {
+	seated := c.runWithSlowHolders(25)
+	if seated > 0 || len(c.state.Ejections) != 1 {
 		t.Fatalf("z had a seat for %d s, after %d ejections: %s", seated, len(c.state.Ejections), c.status())
 	}
-	// It is tried again, each time after twice as long.
-	c.runWithSlowHolders(120)
-	if len(c.state.Ejections) != 4 {
+	c.runWithSlowHolders(115)
+	if len(c.state.Ejections) != 3 {
 		t.Fatalf("there were %d ejections: %s", len(c.state.Ejections), c.status())
 	}
 	for _, p := range c.puppets {
 		p.turns = ""
 	}
-	if c.runWithSlowHolders(120) == 0 || c.blames("z") {
+	if c.runWithSlowHolders(120) == 0 {
 		t.Errorf("z is well, and still avoided: %s", c.status())
+	}
+}
+
+func TestNoSeatIsSpreadToAMachineWhileItIsMeasuredSlow(t *testing.T) {
+	c := spread(threeMachines)
+	c.delayWarden("z", 30*time.Millisecond)
+	c.runWithSlowHolders(5, "c1")
+	if !c.blames("z") || c.blames("x") {
+		t.Fatal(c.status())
+	}
+	c.puppet("c1").turns = ""
+	if seated := c.runWithSlowHolders(60); seated > 0 {
+		t.Fatalf("z had a seat for %d s", seated)
+	}
+	c.delayWarden("z", 0)
+	if c.runWithSlowHolders(5) == 0 || c.blames("z") {
+		t.Errorf("z is well, and still avoided: %s", c.status())
+	}
+}
+
+func TestASuccessorComesFromTheMachineWithTheBestPace(t *testing.T) {
+	for delay, want := range map[time.Duration]string{0: "d1", 8 * time.Millisecond: "d2", 30 * time.Millisecond: "d2"} {
+		c := spread("a1@p b1@q c1@r d1@s d2@t c2@u")
+		c.delayWarden("s", delay)
+		c.obey(t, "run 2s", "c1: crash", "run 500ms")
+		if !c.state.Holds(want) {
+			t.Errorf("with a delay of %v on s: %s", delay, c.status())
+		}
 	}
 }
 
 func TestASlowMachineGetsASeatThatNoOtherCanHave(t *testing.T) {
 	c := spread(threeMachines)
+	c.delayWarden("z", 30*time.Millisecond)
 	c.runWithSlowHolders(15, "c1", "b2", "d2")
+	if !c.blames("z") {
+		t.Fatal(c.status())
+	}
 	for _, p := range c.puppets {
 		p.turns = ""
 		p.down = p.machine == "x" || p.id == "d3"
 		c.announce(p)
 	}
 	c.run(3 * node.Second)
-	if c.judge.Voting() != 3 || !c.blames("z") {
+	if c.judge.Voting() != 3 {
 		t.Error(c.status())
 	}
 }
 
 func TestOneVariantBlamesAMachineOnlyWithItsMonitor(t *testing.T) {
 	c := spread("a1@x b1@y c1@z c2@z c3@x")
-	c.runWithSlowHolders(15, "c1", "c2")
+	c.runWithSlowHolders(45, "c1", "c2")
 	if len(c.state.Ejections) < 2 || c.blames("z") {
 		t.Fatalf("after %d ejections: %s", len(c.state.Ejections), c.status())
 	}
@@ -74,7 +148,20 @@ func TestOneVariantBlamesAMachineOnlyWithItsMonitor(t *testing.T) {
 	c.census.Of("m1").Process = c.census.Of("c1").Process
 	c.census.Of("m1").Slow = true
 	c.runWithSlowHolders(5)
-	if !c.blames("z") || c.runWithSlowHolders(10) > 0 {
+	if !c.blames("z") || c.runWithSlowHolders(70) > 0 {
+		t.Error(c.status())
+	}
+}
+
+// The slow standby was named for another seat in vain, and lingers.
+func TestASlowChallengerKeepsNoOtherCopyOfItsVariantFromASeat(t *testing.T) {
+	c := loadedCell("a1", "b1", "c1", "d1", "a2", "b2", "c2", "d2")
+	c.obey(t, "d1: become slow", "b1: become hung", "run 5s", "b1: restart")
+	if c.state.SeatOf("d1") < wire.SeatCount || !c.state.Holds("b2") {
+		t.Fatal(c.status())
+	}
+	c.obey(t, "a: become lying", "run 1s")
+	if !c.state.Holds("d2") || c.judge.Voting() < wire.SeatCount {
 		t.Error(c.status())
 	}
 }
@@ -121,7 +208,7 @@ func TestMachinesThatAMonitorHasNeverHeardAreNotTakenForOne(t *testing.T) {
 	c.obey(t, "b1: become slow", "run 4s", "c1: become slow", "run 4s", "b1 c1: become hung")
 	c.census.Of("b1").Process, c.census.Of("c1").Process = nil, nil
 	c.obey(t, "elect", "run 1s")
-	if len(c.state.Ejections) != 2 || strings.Contains(c.status(), "is slow") {
+	if len(c.state.Ejections) != 2 || c.blames("") {
 		t.Errorf("after %d ejections: %s", len(c.state.Ejections), c.status())
 	}
 }

@@ -33,7 +33,7 @@ var weakenings = []struct{ name, file, rule, weaker, violation string }{
 	},
 	{
 		"an omission that is made good is forgotten", "../judge/standing.go",
-		"max(t.OverdueTicks-1, 0)", "0", "liar keeps a seat",
+		"max(t.OverdueTicks-max(t.OverdueTicks/LateTicks, 1), 0)", "0", "liar keeps a seat",
 	},
 	{
 		"a full cell waits for a late holder for ever", "../judge/standing.go",

@@ -33,6 +33,8 @@ type Judge struct {
 	awaitsStore bool
 	// busy and full are Busy and Waits of the last tick's Strain.
 	busy, full bool
+	// slowMachines is nil until they have been asked for in this tick.
+	slowMachines []string
 	// complainedUntil is how far into the future each node has spent its right to complain.
 	complainedUntil map[string]node.Ticks
 	// accusations holds the first against each executor, until another variant seconds it.
@@ -75,6 +77,7 @@ func (j *Judge) Committed(round *wire.Round) {
 // Tick advances the judge's time, and with it every omission.
 func (j *Judge) Tick(owed Obligations, strain Strain) {
 	j.now++
+	j.slowMachines = nil
 	j.busy, j.full = strain.Busy, strain.Waits
 	j.votes.fallDue(j.slowestVote(j.holders()), j.now)
 	j.votes.prune(j.slowestVote(j.tenures))

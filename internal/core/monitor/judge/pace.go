@@ -16,7 +16,9 @@ const (
 	trialTenths = 15
 	// It keeps the pace if its least lag in the last recentTenths of those is within marginTicks of its least in all.
 	recentTenths = 3
+	// It may lose more than that, if its seat's holder is behind and has lost betterFactor times as much in the same time.
 	marginTicks  = node.Tenth / 2
+	betterFactor = 3
 	// It lags once it has failed that for slipTicks, which one short stall does not bring about, and until it has passed for steadyTicks.
 	// By then a holder that is its equal has shown that it gains.
 	slipTicks   = 3 * node.Tenth
@@ -28,9 +30,8 @@ const (
 
 // pace is how an executor's votes have moved beside the others' in each of the last tenths of a second, oldest first.
 type pace struct {
-	// lags are the least for which a vote has been due, and backlogs the least age of its backlog.
-	lags     [trialTenths]node.Ticks
-	backlogs [gainTenths + 1]node.Ticks
+	// lags are the least by which its backlog has been older than the two fastest holders'.
+	lags [trialTenths]node.Ticks
 	// costs are the least cost of its backlog, and ordered is the cost of all rounds when the tenth began.
 	costs, ordered [gainTenths + 1]uint64
 	// levelAt is when it was last back at its least lag.
@@ -47,16 +48,24 @@ func noteLeast[T cmp.Ordered](tenths []T, value T, now node.Ticks) {
 	tenths[last] = min(tenths[last], value)
 }
 
-// followPace takes for how long a vote has been due.
-func (j *Judge) followPace(t *tenure, lag node.Ticks) {
+// loss is the ground that it has lost, and not made up.
+func (p *pace) loss() node.Ticks {
+	return slices.Min(p.lags[trialTenths-recentTenths:]) - slices.Min(p.lags[:])
+}
+
+// followPace comes to the holders first.
+func (j *Judge) followPace(t *tenure) {
 	p := &t.pace
 	backlog := j.votes.backlogAfter(t.voted, j.now)
-	noteLeast(p.lags[:], lag, j.now)
-	noteLeast(p.backlogs[:], backlog.Age, j.now)
+	noteLeast(p.lags[:], max(backlog.Age-j.Unsettled().Age, 0), j.now)
 	noteLeast(p.costs[:], backlog.Cost, j.now)
 	noteLeast(p.ordered[:], j.votes.cost, j.now)
 
-	level := !t.Behind && slices.Min(p.lags[trialTenths-recentTenths:]) <= slices.Min(p.lags[:])+marginTicks
+	margin := marginTicks
+	if holder := j.tenures[t.Challenges]; holder != nil && holder.Slow() {
+		margin = max(margin, holder.pace.loss()/betterFactor)
+	}
+	level := !t.Behind && p.loss() <= margin
 	if level {
 		p.levelAt = j.now
 	}
@@ -74,7 +83,7 @@ func (j *Judge) followPace(t *tenure, lag node.Ticks) {
 
 // gains looks at the last two tenths, since the last may have only just begun.
 func (p *pace) gains() bool {
-	younger := slices.Min(p.backlogs[gainTenths-1:])+marginTicks <= p.backlogs[0]
+	younger := slices.Min(p.lags[trialTenths-2:])+marginTicks <= p.lags[trialTenths-1-gainTenths]
 	margin := (p.ordered[gainTenths] - p.ordered[0]) / uint64(gainTenths*node.Tenth/marginTicks)
 	return younger || slices.Min(p.costs[gainTenths-1:])+margin < p.costs[0]
 }

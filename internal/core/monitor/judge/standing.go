@@ -4,21 +4,24 @@ import (
 	"slices"
 	"time"
 
+	"ledgerline/internal/core/monitor/census"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 )
 
 const (
 	// BehindTicks is how long something must have been due for an executor to be behind.
-	BehindTicks = node.Second / 2
+	BehindTicks = census.StallTicks
 	// LateTicks is the count of overdue ticks at which a holder may be overtaken.
 	LateTicks = 2 * node.Second
 	// graceTicks is added to both while the cell waits for those that trail. It leaves a liar under 5 s.
 	graceTicks = node.Second
 	// hungTicks is the silence at which a holder is taken to be hung. One that is only starved is often silent for a second.
 	hungTicks = LateTicks - BehindTicks
-	// OverdueTicks fall by one in every forgiveEvery in which an executor is not behind.
+	// OverdueTicks fall by one in every forgiveEvery in which an executor is not behind, or by one for each LateTicks of them.
 	forgiveEvery = 10
+	// A holder's lapses are excused for stallFactor times as long as other executors have stalled. It must also catch up after each.
+	stallFactor = 3
 	// dragTicks is the time over which a drag is averaged.
 	dragTicks = 5 * node.Second
 )
@@ -73,6 +76,10 @@ type Standing struct {
 	LaggedAt, GainedAt, TwoLaggedAt node.Ticks
 	// grace lets a holder that still votes use the room that is being made for it, before a challenger takes a share of its machine.
 	grace node.Ticks
+	// excused are the overdue ticks that are no more than the other executors' stalls explain.
+	excused node.Ticks
+	// Stuck says that it is hung, or that it votes in time and yet something else that it owes has stood still for as long.
+	Stuck bool
 }
 
 // Ready reports whether a challenger may take a seat.
@@ -84,7 +91,7 @@ func (s Standing) Lapses() bool {
 }
 
 // Late reports whether a holder may be overtaken.
-func (s Standing) Late() bool { return s.Behind && s.OverdueTicks >= LateTicks+s.grace }
+func (s Standing) Late() bool { return s.Behind && s.OverdueTicks >= LateTicks+s.grace+s.excused }
 
 // Hung reports whether its votes have stopped.
 func (s Standing) Hung() bool { return s.Silence >= hungTicks }
@@ -105,8 +112,11 @@ type tenure struct {
 	// omissionAge is that of the oldest of them.
 	omissionAge node.Ticks
 	// behindAt is the last tick in which it was behind. The time up to then is in its overdue ticks.
-	behindAt node.Ticks
-	pace     pace
+	// It had been behind without a break from behindSince.
+	behindAt, behindSince node.Ticks
+	// moved has what it has delivered of each obligation, and when that last changed or was enough.
+	moved [len(obligationNames)]mark
+	pace  pace
 	// provedFor is how long it had been proved when this monitor's last term ended.
 	provedFor node.Ticks
 }
@@ -158,12 +168,17 @@ func (j *Judge) reckon(t *tenure, owed Obligations) {
 
 	t.Owes = ""
 	t.omissionAge = 0
+	t.Stuck = false
 	var ages [len(obligationNames)]node.Ticks
 	for obligation, name := range obligationNames {
 		ages[obligation] = t.omissions[obligation].age(delivered[obligation], due[obligation], j.now)
 		if obligation == 0 && !t.Started && t.voted < due[0] {
 			ages[0] = max(ages[0], t.Silence) // it may have begun in the last term
 		}
+		if delivered[obligation] >= due[obligation] || delivered[obligation] != t.moved[obligation].number {
+			t.moved[obligation] = mark{delivered[obligation], j.now}
+		}
+		t.Stuck = t.Stuck || j.now-t.moved[obligation].at >= hungTicks
 		t.omissionAge = max(t.omissionAge, ages[obligation])
 		if t.omissionAge >= BehindTicks && t.Owes == "" {
 			t.Owes = name
@@ -176,20 +191,27 @@ func (j *Judge) reckon(t *tenure, owed Obligations) {
 	case due[0] > 0: // nothing is due until a round of this term has settled
 		t.Silence = 0
 	}
-	j.followPace(t, ages[0])
+	t.Stuck = t.Stuck && !t.Slow() || t.Hung()
+	j.followPace(t)
 }
 
 func (j *Judge) charge(t *tenure) {
 	if !t.Behind {
 		if j.now%forgiveEvery == 0 {
-			t.OverdueTicks = max(t.OverdueTicks-1, 0)
+			t.OverdueTicks = max(t.OverdueTicks-max(t.OverdueTicks/LateTicks, 1), 0)
 		}
+		t.behindSince = j.now
 		return
 	}
 	if t.OverdueTicks == 0 || j.now-t.behindAt > LateTicks {
 		t.OwingSince = j.now - BehindTicks
 	}
-	t.OverdueTicks = min(t.OverdueTicks+min(j.now-t.behindAt, BehindTicks), LateTicks+t.grace)
+	// One lapse that lasts has no excuse, unless its store is opening.
+	t.excused = 0
+	if j.now-t.behindSince < LateTicks-BehindTicks && t.Silence < LateTicks || j.census.Opening(t.Executor) {
+		t.excused = stallFactor * j.usualStalls(t.Variant)
+	}
+	t.OverdueTicks = min(t.OverdueTicks+min(j.now-t.behindAt, BehindTicks), LateTicks+t.grace+t.excused)
 	t.behindAt = j.now
 	// A challenger brings overdue ticks into its seat, or a liar could catch up at the last
 	// moment and then have a fresh 2 s. It brings only half, since an honest one starts cold.
@@ -263,7 +285,7 @@ func (j *Judge) followPlaces() {
 		if tenures[i] == nil && !seat.Empty() {
 			tenures[i] = &tenure{
 				Seat: seat, Standing: Standing{Since: j.now},
-				voted: seat.AfterRound, provesAt: max(j.votes.settled.number, j.votes.afterLeap), behindAt: j.now - BehindTicks,
+				voted: seat.AfterRound, provesAt: max(j.votes.settled.number, j.votes.afterLeap), behindAt: j.now - BehindTicks, behindSince: j.now,
 			}
 			j.resume(tenures[i])
 			// A challenger sheds no overdue ticks by beginning again.

@@ -33,7 +33,7 @@ func (j *Judge) resume(t *tenure) {
 func (j *Judge) prove(t *tenure) {
 	t.Proved = true
 	t.ProvedAt = j.now - t.provedFor
-	if t.provedFor == 0 {
+	if t.provedFor == 0 || j.state.Holds(t.Executor) {
 		return
 	}
 	// Its pace is measured from here, since little was due before.

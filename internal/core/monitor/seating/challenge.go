@@ -2,6 +2,7 @@ package seating
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 
 	"ledgerline/internal/core/monitor/judge"
@@ -96,7 +97,7 @@ func (d *draft) challenge(seat int) {
 	}
 	c := &d.contests[seat]
 	heard := d.heardChallengers(seat)
-	promising := func(challenger *wire.Seat) bool { return d.ready(challenger) && !d.isNoBetter(challenger, seat) }
+	promising := func(challenger *wire.Seat) bool { return d.isPromising(challenger, seat) }
 	if slices.ContainsFunc(heard, promising) || len(heard) > 0 && d.now < c.rivalAt {
 		return
 	}
@@ -197,7 +198,9 @@ func (d *draft) eligible(seat int, member node.Member) bool {
 		if place < wire.SeatCount || named.Variant != member.Variant || !d.judge.Present(named.Executor) {
 			continue
 		}
-		if int(named.Challenges) != seat || d.judge.Deadlocked() {
+		// One that only lingers for another seat, and could not take this one, keeps no better copy from it.
+		own := int(named.Challenges)
+		if own != seat && (d.wants(own) || d.isPromising(named, seat)) || d.judge.Deadlocked() {
 			return false
 		}
 	}
@@ -235,7 +238,9 @@ func (d *draft) drawbacks(candidate *wire.Seat) []uint64 {
 		oneIf(slices.ContainsFunc(named, sameVariant)),
 		d.distrust(seat, candidate.Variant),
 		oneIf(d.state.Doubts(candidate.Executor)),
+		oneIf(d.isSuspect(candidate.Executor)),
 		uint64(d.exposure(candidate.Executor, d.likelyHolders(), seat)),
+		uint64(bits.Len64(uint64(d.census.MachineDelay(candidate.Executor) / node.Tick))),
 		d.state.Certified - candidate.Base,
 	}
 }

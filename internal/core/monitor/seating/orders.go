@@ -43,6 +43,8 @@ const (
 	relief purpose = iota
 	// After a rotation the holder is rebuilt.
 	rotation
+	// To spread the seats it leaves only if its successor keeps the pace.
+	spreading
 	// After a race it leaves only if its successor has proved the faster.
 	race
 )
@@ -208,7 +210,7 @@ func (d *draft) relieve() {
 	}
 	for seat, holder := range d.saferSeating() {
 		if holder != d.places[seat] {
-			d.order(seat, holder.Executor, relief)
+			d.order(seat, holder.Executor, spreading)
 			return
 		}
 	}
@@ -243,11 +245,15 @@ func (d *draft) drag(seat int) time.Duration { return d.judge.Standing(d.places[
 // succeeds reports whether a ready challenger may now take a seat by an order. To win
 // a race it must have had under half the holder's drag over the same rounds.
 func (d *draft) succeeds(seat int, replacement *wire.Seat) bool {
-	if !d.orders.concerns(d.places[seat]) || d.orders.purpose != race || d.state.Doubts(d.places[seat].Executor) {
-		return d.relieves(seat, replacement.Executor)
+	holder, standing := d.places[seat], d.judge.Standing(replacement)
+	switch {
+	case !d.orders.concerns(holder) || d.state.Doubts(holder.Executor):
+	case d.orders.purpose == race:
+		return d.now-standing.Since >= raceTicks && d.drag(seat) >= max(2*standing.Drag, heavyDrag)
+	case d.orders.purpose == spreading && (!standing.KeepsPace || standing.OverdueTicks > 0 || d.onSlowMachine(replacement.Executor)):
+		return false
 	}
-	standing := d.judge.Standing(replacement)
-	return d.now-standing.Since >= raceTicks && d.drag(seat) >= max(2*standing.Drag, heavyDrag)
+	return d.relieves(seat, replacement.Executor)
 }
 
 // CheckReplaceable says why an operator may not eject an executor now.

@@ -72,8 +72,6 @@ type draft struct {
 	entry  *wire.Control
 	places []*wire.Seat
 	now    node.Ticks
-	// slow is nil until slowMachines has found them.
-	slow []string
 }
 
 // New returns the seating for the state as it is now. Draw spreads the rotations in time.
@@ -127,12 +125,11 @@ func (d *draft) changeHolder(seat int) {
 	standing := d.judge.Standing(holder)
 	replacement := d.replacement(seat)
 	switch {
-	case standing.Late() && replacement != nil && d.stillStarting(holder, replacement):
 	case holder.Empty() && replacement != nil:
 		d.promote(seat, replacement)
 	case standing.Late() && replacement != nil && d.outdoes(replacement, standing):
 		late := d.lateness(holder, wire.Ejection_LATE, fmt.Sprintf("owed %s, and %s overtook it", standing.Owes, replacement.Executor))
-		if standing.Slow() && d.census.Hears(holder.Executor) || d.census.Opening(holder.Executor) {
+		if !standing.Stuck && d.census.Hears(holder.Executor) || d.census.Opening(holder.Executor) {
 			late.Instance = 0 // a restart would mend nothing, and cost a starved cell a standby
 		}
 		d.eject(late)
@@ -159,20 +156,17 @@ func (d *draft) outdoes(challenger *wire.Seat, holder judge.Standing) bool {
 	return standing.KeepsPace && !reprieved && !recovers
 }
 
-// isNoBetter reports whether a challenger has failed its trial against a late holder that still votes.
-func (d *draft) isNoBetter(challenger *wire.Seat, seat int) bool {
+// isPromising reports whether a challenger is ready, and has not failed its trial against a late holder that still votes.
+func (d *draft) isPromising(challenger *wire.Seat, seat int) bool {
 	holder := d.judge.Standing(d.places[seat])
-	return holder.Late() && !holder.Hung() && d.judge.Standing(challenger).Lags
+	return d.ready(challenger) && (!holder.Late() || holder.Hung() || !d.judge.Standing(challenger).Lags)
 }
 
 // replacement returns the challenger that may take a seat now, or nil. One that
 // another seat no longer needs will do as well as the seat's own.
 func (d *draft) replacement(seat int) (replacement *wire.Seat) {
 	for _, challenger := range d.places[wire.SeatCount:] {
-		if !d.judge.Standing(challenger).Ready() || !d.judge.Present(challenger.Executor) || !d.allows(seat, challenger.Variant) {
-			continue
-		}
-		if d.isNoBetter(challenger, seat) {
+		if !d.isPromising(challenger, seat) || !d.judge.Present(challenger.Executor) || !d.allows(seat, challenger.Variant) {
 			continue
 		}
 		own := int(challenger.Challenges)

@@ -23,17 +23,10 @@ func (d *draft) saferSeating() []*wire.Seat {
 
 // isFitReserve reports whether a variant has no lie on record, and no recent trouble in a seat that was its own doing.
 func (d *draft) isFitReserve(variant string) bool {
-	var troubles []*wire.Ejection
-	for _, e := range slices.Backward(d.state.Ejections) {
-		switch {
-		case e.Variant != variant:
-		case e.IsForALie() && e.Serial > d.state.Pardoned:
-			return false
-		case e.WasSeated && !e.MachineAway && !d.hasMoved(e) && d.ageOf(e) < machineMemory:
-			troubles = append(troubles, e)
-		}
+	lied := func(e *wire.Ejection) bool {
+		return e.Variant == variant && e.IsForALie() && e.Serial > d.state.Pardoned
 	}
-	return len(troubles) == 0 || !d.stillCount(troubles)
+	return !slices.ContainsFunc(d.state.Ejections, lied) && !d.avoids(func(e *wire.Ejection) bool { return e.Variant == variant })
 }
 
 // safestSeating tries every current copy in each seat from the i-th on, since
@@ -52,7 +45,7 @@ func (d *draft) safestSeating(seats []*wire.Seat, i int, withReserve bool) []*wi
 		}
 		other := slices.Clone(seats)
 		other[i] = d.candidate(member.ID, i)
-		if other[i] == nil || d.keepsBeingLate(member) {
+		if other[i] == nil || d.onSlowMachine(member.ID) || d.isSuspect(member.ID) {
 			continue
 		}
 		other = d.safestSeating(other, i+1, withReserve)
@@ -64,16 +57,13 @@ func (d *draft) safestSeating(seats []*wire.Seat, i int, withReserve bool) []*wi
 }
 
 func (d *draft) cost(seats []*wire.Seat) []int {
-	slow, changes := 0, 0
+	changes := 0
 	for i, seat := range seats {
-		if d.onSlowMachine(seat.Executor) {
-			slow++
-		}
 		if seat != d.state.Seats[i] {
 			changes++
 		}
 	}
-	return []int{slow, d.totalExposure(seats), changes}
+	return []int{d.totalExposure(seats), changes}
 }
 
 func (d *draft) totalExposure(seats []*wire.Seat) (exposure int) {

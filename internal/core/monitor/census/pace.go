@@ -1,0 +1,81 @@
+package census
+
+import (
+	"slices"
+	"time"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+)
+
+// A warden stamps each report with the moment at which it was due. How much later than its quickest they arrive shows
+// a machine that stutters, lacks processor time or has a queue on its link, but not one that is only far away. No executor has a say.
+
+const (
+	// timedReports is about a second and a half of them.
+	timedReports = 16
+	// Two sound clocks drift apart by less than one part in mostDrift.
+	mostDrift = 1000
+
+	// StallTicks is the least silence of an executor that counts as a stall.
+	StallTicks = node.Second / 2
+	// longestStall is the most that one counts for, and stallMemory the time over which stalls fade.
+	longestStall = 2 * node.Second
+	stallMemory  = 20 * node.Second
+)
+
+// punctuality is that of one warden's reports on its present link.
+type punctuality struct {
+	// quickest is the least difference between an arrival and its stamp, as of timedAt.
+	quickest, timedAt time.Duration
+	delays            [timedReports]time.Duration
+	count             int
+	// delay is what a quarter of them reach, so that one pause shows nothing.
+	delay time.Duration
+}
+
+// Time notes when a warden's report came, by the monitor's monotonic clock.
+func (c *Census) Time(warden string, report *wire.Processes, now time.Duration) {
+	p := &c.Of(warden).punctuality
+	took := now - time.Duration(report.AskedAt)
+	p.quickest = min(p.quickest+(now-p.timedAt)/mostDrift, took)
+	if p.count == 0 {
+		p.quickest = took
+	}
+	p.timedAt = now
+	p.delays[p.count%timedReports] = took - p.quickest
+	p.count++
+	sorted := p.delays
+	slices.Sort(sorted[:])
+	p.delay = sorted[timedReports*3/4]
+	for _, process := range report.Processes {
+		if e := c.Of(process.Id); e.Process == process {
+			e.delay = p.delay
+		}
+	}
+}
+
+// MachineDelay is how late the warden of a node's machine has lately been.
+func (c *Census) MachineDelay(id string) time.Duration {
+	if !c.HearsWardenOf(id) {
+		return heardTicks.Duration()
+	}
+	return c.Of(id).delay
+}
+
+// noteStall charges a silence once it has ended, so that an executor which stays away adds nothing. To open a store is a stall too.
+func (e *Entry) noteStall(status *wire.Status, now node.Ticks) {
+	silence := min(now-e.heardAt, longestStall)
+	e.stalled -= e.stalled * time.Duration(min(now-e.heardAt, stallMemory)) / time.Duration(stallMemory)
+	if e.Status != nil && (silence >= StallTicks || status.Opening != nil) {
+		e.stalled += silence.Duration()
+	}
+}
+
+// Stalled is for how long an executor has lately stalled, in a seat or not. It can make that longer at will.
+func (c *Census) Stalled(id string) node.Ticks {
+	if c.Silence(id) >= stallMemory {
+		return 0
+	}
+	return node.Ticks(c.Of(id).stalled / node.Tick)
+}
