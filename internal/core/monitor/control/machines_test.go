@@ -92,6 +92,28 @@ func TestAMachineThatIsSlowOnlyInASeatIsTriedEverMoreSeldom(t *testing.T) {
 	}
 }
 
+func TestAMoveThatFailsItsTrialIsGivenUpForAWhile(t *testing.T) {
+	c := spread("a1@x b1@x c1@y a2@z")
+	c.setSpeed(fullLoad/2, "a2")
+	var tried node.Ticks
+	for range 120 * node.Second {
+		if c.runAt(fullLoad, 1); c.state.SeatOf("a2") >= 0 {
+			tried++
+		}
+	}
+	if c.state.Counters.Rotations > 0 || tried == 0 || tried > 20*node.Second {
+		t.Errorf("a2 was tried for %v: %s", tried.Duration(), c.status())
+	}
+}
+
+func TestAStarvedCellRacesADraggingHolderOnAnotherMachine(t *testing.T) {
+	c := spread("a1@p b1@q c1@r d1@s")
+	c.obey(t, "c1: become trailing", "starve", "run 12s")
+	if !c.state.Holds("d1") {
+		t.Error(c.status())
+	}
+}
+
 func TestNoSeatIsSpreadToAMachineWhileItIsMeasuredSlow(t *testing.T) {
 	c := spread(threeMachines)
 	c.delayWarden("z", 30*time.Millisecond)

@@ -33,6 +33,8 @@ type Judge struct {
 	awaitsStore bool
 	// busy and full are Busy and Waits of the last tick's Strain.
 	busy, full bool
+	// starved is that of the last tick's Strain.
+	starved bool
 	// slowMachines is nil until they have been asked for in this tick.
 	slowMachines []string
 	// complainedUntil is how far into the future each node has spent its right to complain.
@@ -77,7 +79,7 @@ func (j *Judge) Committed(round *wire.Round) {
 // Tick advances the judge's time, and with it every omission.
 func (j *Judge) Tick(owed Obligations, strain Strain) {
 	j.now++
-	j.slowMachines = nil
+	j.slowMachines, j.starved = nil, strain.Starved
 	j.busy, j.full = strain.Busy, strain.Waits
 	j.votes.fallDue(j.slowestVote(j.holders()), j.now)
 	j.votes.prune(j.slowestVote(j.tenures))
@@ -99,6 +101,9 @@ func (j *Judge) Tick(owed Obligations, strain Strain) {
 
 // Now is the number of ticks so far.
 func (j *Judge) Now() node.Ticks { return j.now }
+
+// Starved is as in Strain.
+func (j *Judge) Starved() bool { return j.starved }
 
 // Fenced reports whether nothing from this executor counts any more.
 func (j *Judge) Fenced(peer *node.Peer) bool {

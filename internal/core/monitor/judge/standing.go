@@ -68,7 +68,7 @@ type Standing struct {
 	OwingSince node.Ticks
 	// Silence is for how long a vote has been due from it, and none has come.
 	Silence node.Ticks
-	// Drag is how old its oldest omission has lately been, on average, while a cell that was not starved waited.
+	// Drag is how old its oldest omission has lately been, on average, while the cell waited.
 	Drag time.Duration
 	// Once it has had its trial, it KeepsPace, or Lags, or for a moment does neither. Gains says that it is behind, but catching up. See pace.go.
 	KeepsPace, Lags, Gains bool
@@ -226,7 +226,7 @@ func (t *tenure) bear(strain Strain) {
 		t.grace = graceTicks
 	}
 	t.Drag -= t.Drag / time.Duration(dragTicks)
-	if strain.Waits && !strain.Starved {
+	if strain.Waits {
 		t.Drag += t.omissionAge.Duration() / time.Duration(dragTicks)
 	}
 }

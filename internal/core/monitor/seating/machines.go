@@ -74,6 +74,11 @@ func (d *draft) isSuspect(executor string) bool {
 	})
 }
 
+// seemsSound reports whether an executor's machine may get a seat that is in order where it is.
+func (d *draft) seemsSound(executor string) bool {
+	return !d.onSlowMachine(executor) && !d.isSuspect(executor)
+}
+
 func (d *draft) machineAlarms() (alarms []string) {
 	for _, member := range d.cell.Executors {
 		machine := d.machineOf(member.ID)

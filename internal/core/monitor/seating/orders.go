@@ -16,10 +16,10 @@ const (
 	// reviewTicks is the least time between searches for an upgrade or a safer seating.
 	reviewTicks = node.Second
 	// A holder with more drag than heavyDrag runs a race against the variant in reserve, for at least raceTicks.
-	// A race costs processor time, so the rest after each is twice the last, up to maxRaceDoublings times.
-	heavyDrag        = 80 * time.Millisecond
-	raceTicks        = 7 * node.Second
-	maxRaceDoublings = 4
+	heavyDrag = 80 * time.Millisecond
+	raceTicks = 7 * node.Second
+	// A race, or a move that fails, costs processor time. So the rest after each is twice the last, up to maxRestDoublings times.
+	maxRestDoublings = 4
 )
 
 // orders have healthy holders leave, one at a time, each in exchange for a challenger:
@@ -33,8 +33,9 @@ type orders struct {
 	successor string
 	purpose   purpose
 
-	reviewAt, raceAt node.Ticks
-	races            int
+	// No race begins before restUntil, and no seat is spread: the loser of a race would only get its seat back.
+	reviewAt, restUntil node.Ticks
+	rests               int
 }
 
 type purpose int
@@ -99,9 +100,14 @@ func (d *draft) retire(holder *wire.Seat) {
 func (d *draft) reviewOrders() {
 	o := &d.orders
 	successorGone := o.successor != "" && (!d.judge.Present(o.successor) || d.judge.Accused(o.successor))
-	if o.leaving != nil && (o.leaving != d.places[o.seat] || d.now >= o.lapsesAt || successorGone) {
-		if o.purpose == rotation && o.leaving == d.places[o.seat] {
-			d.scheduleRotation() // it has lapsed
+	lapsed := d.now >= o.lapsesAt || o.purpose == spreading && d.hasFailed(o.successor)
+	if o.leaving != nil && (o.leaving != d.places[o.seat] || lapsed || successorGone) {
+		switch {
+		case o.leaving != d.places[o.seat]:
+		case o.purpose == rotation:
+			d.scheduleRotation()
+		case o.purpose == spreading && lapsed:
+			d.rest()
 		}
 		o.leaving = nil
 	}
@@ -131,6 +137,18 @@ func (d *draft) reviewOrders() {
 		o.reviewAt = d.now + reviewTicks
 		d.relieve()
 	}
+}
+
+// hasFailed reports whether an executor has had its trial as a challenger, and is far from keeping the pace.
+func (d *draft) hasFailed(executor string) bool {
+	place := d.state.SeatOf(executor)
+	return place >= 0 && d.judge.Standing(d.places[place]).Lags && !d.ready(d.places[place])
+}
+
+func (d *draft) rest() {
+	o := &d.orders
+	o.restUntil = d.now + orderTicks<<min(o.rests, maxRestDoublings)
+	o.rests++
 }
 
 // scheduleRotation draws the time of the next. That is committed, and stands until a rotation's order has ended, so no election puts it off.
@@ -205,7 +223,7 @@ func (d *draft) relieve() {
 			return
 		}
 	}
-	if d.judge.Voting() < wire.SeatCount {
+	if d.judge.Voting() < wire.SeatCount || d.now < d.orders.restUntil {
 		return
 	}
 	for seat, holder := range d.saferSeating() {
@@ -226,18 +244,19 @@ func (d *draft) startRace() {
 			seat = other
 		}
 	}
-	if d.drag(seat) < heavyDrag || d.now < d.orders.raceAt {
+	if d.drag(seat) < heavyDrag {
 		return
 	}
 	reserve := d.bestStandby(seat, func(member node.Member) bool {
-		return d.distrust(seat, member.Variant) == unblemished && d.judge.Current(member.ID)
+		// A starved machine has no processor time for a race.
+		crowded := d.judge.Starved() && d.machineOf(member.ID) == d.machineOf(d.places[seat].Executor)
+		return d.distrust(seat, member.Variant) == unblemished && d.judge.Current(member.ID) && !crowded && d.seemsSound(member.ID)
 	})
 	if reserve == nil {
 		return
 	}
 	d.order(seat, reserve.Executor, race)
-	d.orders.raceAt = d.now + orderTicks<<min(d.orders.races, maxRaceDoublings)
-	d.orders.races++
+	d.rest()
 }
 
 func (d *draft) drag(seat int) time.Duration { return d.judge.Standing(d.places[seat]).Drag }

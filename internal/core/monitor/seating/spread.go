@@ -11,9 +11,6 @@ import (
 func (d *draft) saferSeating() []*wire.Seat {
 	holders := slices.Clone(d.places[:wire.SeatCount])
 	best := d.safestSeating(holders, 0, false)
-	if d.now < d.orders.raceAt {
-		return best // the variant in reserve may just have lost a race
-	}
 	other := d.safestSeating(holders, 0, true)
 	if d.totalExposure(other) < d.totalExposure(best) {
 		return other
@@ -45,7 +42,7 @@ func (d *draft) safestSeating(seats []*wire.Seat, i int, withReserve bool) []*wi
 		}
 		other := slices.Clone(seats)
 		other[i] = d.candidate(member.ID, i)
-		if other[i] == nil || d.onSlowMachine(member.ID) || d.isSuspect(member.ID) {
+		if other[i] == nil || !d.seemsSound(member.ID) {
 			continue
 		}
 		other = d.safestSeating(other, i+1, withReserve)
