@@ -35,23 +35,23 @@ func (d *draft) lateness(holder *wire.Seat, reason wire.Ejection_Reason, detail 
 	return e
 }
 
-// avoids reports whether the holders' ejections of some sort are recent enough to count.
-func (d *draft) avoids(sort func(*wire.Ejection) bool) bool {
-	var avoidance, age time.Duration
+// recent returns the ages of the holders' ejections of some sort that still count, the latest first.
+func (d *draft) recent(sort func(*wire.Ejection) bool) (ages []time.Duration) {
 	for _, e := range slices.Backward(d.state.Ejections) {
-		since := time.Duration(d.state.WallTime - e.WallTime)
-		if since >= memory {
+		age := time.Duration(d.state.WallTime - e.WallTime)
+		if age >= memory {
 			break
 		}
-		if !e.WasSeated || e.MachineAway || !sort(e) || d.hasMoved(e) {
-			continue
+		if e.WasSeated && !e.MachineAway && sort(e) && !d.hasMoved(e) {
+			ages = append(ages, age)
 		}
-		if avoidance == 0 {
-			age = since
-		}
-		avoidance = min(max(2*avoidance, firstAvoidance), memory)
 	}
-	return avoidance > 0 && age < avoidance
+	return ages
+}
+
+// avoided reports whether the avoidance that ejections of these ages earn has yet to end.
+func avoided(ages []time.Duration) bool {
+	return len(ages) > 0 && ages[0]>>(len(ages)-1) < firstAvoidance
 }
 
 // hasMoved reports whether an ejected executor has since been given another machine.
@@ -59,17 +59,23 @@ func (d *draft) hasMoved(e *wire.Ejection) bool {
 	return e.Incarnation/incarnation.Generation != d.census.Of(e.Executor).Process.GetIncarnation()/incarnation.Generation
 }
 
-// wasTooSlow reports whether a machine is avoided for holders that were overtaken there while they still worked.
-func (d *draft) wasTooSlow(machine string) bool {
-	return d.avoids(func(e *wire.Ejection) bool {
+// tooSlowOn is recent for the holders that were overtaken on a machine while they still worked.
+func (d *draft) tooSlowOn(machine string) []time.Duration {
+	return d.recent(func(e *wire.Ejection) bool {
 		return e.Reason == wire.Ejection_LATE && e.Instance == 0 && d.machineOf(e.Executor) == machine
 	})
+}
+
+// holdsUp reports whether a holder is on a slow machine while the cell cannot do its load. It need not be
+// behind: if two seats are there, the cell goes at their pace.
+func (d *draft) holdsUp(holder *wire.Seat) bool {
+	return d.judge.Starved() && !holder.Empty() && d.onSlowMachine(holder.Executor)
 }
 
 // isSuspect reports whether a holder is too slow on an executor's machine, or lately was.
 func (d *draft) isSuspect(executor string) bool {
 	machine := d.machineOf(executor)
-	return d.wasTooSlow(machine) || slices.ContainsFunc(d.places[:wire.SeatCount], func(holder *wire.Seat) bool {
+	return avoided(d.tooSlowOn(machine)) || slices.ContainsFunc(d.places[:wire.SeatCount], func(holder *wire.Seat) bool {
 		return d.judge.Standing(holder).Behind && d.machineOf(holder.Executor) == machine
 	})
 }
@@ -82,7 +88,7 @@ func (d *draft) seemsSound(executor string) bool {
 func (d *draft) machineAlarms() (alarms []string) {
 	for _, member := range d.cell.Executors {
 		machine := d.machineOf(member.ID)
-		if !d.judge.SlowMachine(machine) || !d.wasTooSlow(machine) {
+		if !d.judge.SlowMachine(machine) || !d.census.HearsWardenOf(member.ID) || len(d.tooSlowOn(machine)) == 0 {
 			continue
 		}
 		alarm := fmt.Sprintf("machine %s is slow, and gets a seat only if no other can have it", machine)

@@ -113,10 +113,10 @@ func (s *Seating) Decide(entry *wire.Control) {
 	d.noteRestored()
 }
 
-// inTrouble reports whether a seat is vacant, or its holder is behind or holds up every round.
+// inTrouble reports whether a seat is vacant, or its holder is behind or holds up the cell.
 func (d *draft) inTrouble(seat int) bool {
 	holder := d.places[seat]
-	return holder.Empty() || d.judge.Standing(holder).Lapses() || holder == d.state.Seats[seat] && d.judge.Blocks(seat)
+	return holder.Empty() || d.judge.Standing(holder).Lapses() || d.holdsUp(holder) || holder == d.state.Seats[seat] && d.judge.Blocks(seat)
 }
 
 // changeHolder applies the first row that fits a seat.
@@ -128,12 +128,9 @@ func (d *draft) changeHolder(seat int) {
 	case holder.Empty() && replacement != nil:
 		d.promote(seat, replacement)
 	case standing.Late() && replacement != nil && d.outdoes(replacement, standing):
-		late := d.lateness(holder, wire.Ejection_LATE, fmt.Sprintf("owed %s, and %s overtook it", standing.Owes, replacement.Executor))
-		if !standing.Stuck && d.census.Hears(holder.Executor) || d.census.Opening(holder.Executor) {
-			late.Instance = 0 // a restart would mend nothing, and cost a starved cell a standby
-		}
-		d.eject(late)
-		d.promote(seat, replacement)
+		d.overtake(seat, replacement, "owed "+standing.Owes)
+	case d.holdsUp(holder) && replacement != nil && d.isQuickerElsewhere(replacement, standing):
+		d.overtake(seat, replacement, "held the cell up from a slow machine")
 	case replacement != nil && d.entry.Retire == "" && d.succeeds(seat, replacement):
 		d.retire(holder)
 		d.promote(seat, replacement)
@@ -141,6 +138,22 @@ func (d *draft) changeHolder(seat int) {
 		d.eject(d.lateness(holder, wire.Ejection_SILENT,
 			fmt.Sprintf("delivered nothing for %v while the other two settled rounds", silentTicks.Duration())))
 	}
+}
+
+func (d *draft) overtake(seat int, replacement *wire.Seat, fault string) {
+	holder := d.places[seat]
+	late := d.lateness(holder, wire.Ejection_LATE, fmt.Sprintf("%s, and %s overtook it", fault, replacement.Executor))
+	if !d.judge.Standing(holder).Stuck && d.census.Hears(holder.Executor) || d.census.Opening(holder.Executor) {
+		late.Instance = 0 // a restart would mend nothing, and cost it its cache
+	}
+	d.eject(late)
+	d.promote(seat, replacement)
+}
+
+// isQuickerElsewhere reports whether a challenger on a sound machine keeps the pace, with under half a holder's drag.
+func (d *draft) isQuickerElsewhere(challenger *wire.Seat, holder judge.Standing) bool {
+	standing := d.judge.Standing(challenger)
+	return standing.KeepsPace && !d.onSlowMachine(challenger.Executor) && holder.Drag > 2*standing.Drag+node.Tick
 }
 
 // outdoes reports whether a ready challenger has shown that it is better than a late holder.

@@ -23,7 +23,7 @@ func (d *draft) isFitReserve(variant string) bool {
 	lied := func(e *wire.Ejection) bool {
 		return e.Variant == variant && e.IsForALie() && e.Serial > d.state.Pardoned
 	}
-	return !slices.ContainsFunc(d.state.Ejections, lied) && !d.avoids(func(e *wire.Ejection) bool { return e.Variant == variant })
+	return !slices.ContainsFunc(d.state.Ejections, lied) && !avoided(d.recent(func(e *wire.Ejection) bool { return e.Variant == variant }))
 }
 
 // safestSeating tries every current copy in each seat from the i-th on, since
