@@ -16,6 +16,7 @@ import (
 
 func init() {
 	var seed, seeds uint64
+	var slow string
 	var machines, moreMonitors, evasions bool
 	command := &cobra.Command{
 		Use:   "simulate",
@@ -24,6 +25,9 @@ func init() {
 			"With several, it runs them on every core and prints only those that fail.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if slow != "" {
+				return simulateSlow(command.Context(), slow, seed, seeds)
+			}
 			run := sim.Run
 			if machines {
 				run = sim.RunMachines
@@ -47,7 +51,8 @@ func init() {
 	command.Flags().BoolVar(&machines, "machines", false, "deploy the cell to three machines, and fail them as wholes beside a lying variant")
 	command.Flags().BoolVar(&moreMonitors, "more-monitors", false, "give the cell four monitors for an even seed, and five for an odd one")
 	command.Flags().BoolVar(&evasions, "ruses", false, "begin with a variant that shirks its obligations, or with a round that takes 30 s")
-	command.MarkFlagsMutuallyExclusive("machines", "more-monitors", "ruses")
+	command.Flags().StringVar(&slow, "slow", "", "run the cases of slow machines whose names match this pattern (\".\" for all), and print what each cost")
+	command.MarkFlagsMutuallyExclusive("machines", "more-monitors", "ruses", "slow")
 	root.AddCommand(command)
 }
 

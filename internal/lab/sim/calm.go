@@ -100,7 +100,7 @@ func (w *world) ailmentOf(member *wire.Member) string {
 	}
 	for _, log := range []string{"raft", "journal", "checkpoints"} {
 		files, _ := s.disk.List(log)
-		if size := s.disk.Bytes(log); len(files) > maxLogFiles || s.Kind == node.Executor && size > maxLogBytes {
+		if size := s.disk.Bytes(log); !w.hasCosts() && (len(files) > maxLogFiles || s.Kind == node.Executor && size > maxLogBytes) {
 			return fmt.Sprintf("keeps %d bytes in %d files in %s", size, len(files), log)
 		}
 	}

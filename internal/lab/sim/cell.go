@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -57,6 +58,7 @@ type site struct {
 	stores
 	ward
 	plight
+	drag
 }
 
 // build lays out a cell of the seed's choosing, and boots its machines.
@@ -67,7 +69,7 @@ func (w *world) build() {
 		sync:    pick(w, 300*time.Microsecond, 2*time.Millisecond, 6*time.Millisecond),
 	}
 	w.cell = node.Cell{
-		Name: "simulated", RatedLoad: 10_000, RangeBytes: pick(w, 600, 3000, 60_000),
+		Name: "simulated", RatedLoad: cmp.Or(w.rated, 10_000), RangeBytes: pick(w, 600, 3000, 60_000),
 		RotateEvery: pick(w, 0, 0, 4*time.Second, 10*time.Second),
 	}
 	machines := pick(w, 1, 3, 3)
@@ -79,12 +81,19 @@ func (w *world) build() {
 		machines = deployedMachines
 		gateways = deployedMachines
 	}
+	if w.apart {
+		gateways = deployedMachines
+		machines = w.monitors + gateways + executorCount
+	}
 	for i := range machines {
 		m := new(machine)
 		w.machines = append(w.machines, m)
 		m.warden = w.addSite(node.Warden, i, "", m)
 	}
 	place := func(i int) *machine { return w.machines[i%len(w.machines)] }
+	if w.apart {
+		place = func(int) *machine { return w.machines[len(w.sites)-machines] }
+	}
 	w.cell.MonitorMachines = map[string]string{}
 	for i := range w.monitors {
 		s := w.addSite(node.Monitor, i, "", place(i))
@@ -94,7 +103,7 @@ func (w *world) build() {
 	for i := range gateways {
 		w.cell.Gateways = append(w.cell.Gateways, w.addSite(node.Gateway, i, "", place(i)).ID)
 	}
-	variants := []string{"A", "B", "C", "D"}[:wire.SeatCount+w.random.IntN(2)]
+	variants := []string{"A", "B", "C", "D"}[:cmp.Or(w.variants, wire.SeatCount+w.random.IntN(2))]
 	placeExecutor := func(i int) *machine { return place(i + i/len(variants)) }
 	if w.deployed {
 		placeExecutor = w.deploy(len(variants))
@@ -128,6 +137,9 @@ func (w *world) addSite(kind node.Kind, i int, variant string, m *machine) *site
 		Peer:  &node.Peer{ID: fmt.Sprintf("%c%d", kind[0], i+1), Kind: kind, Variant: variant},
 		index: len(w.sites), machine: m, disk: newDisk(),
 	}
+	if w.hasCosts() {
+		s.disk = simdisk.New(loadedSegmentBytes)
+	}
 	s.rekey(1)
 	w.sites, w.byID[s.ID] = append(w.sites, s), s
 	if kind != node.Warden {
@@ -153,6 +165,9 @@ func (w *world) addSuccessor(old *site) {
 
 // segmentBytes is small, so that every run reuses its logs' files many times.
 const segmentBytes = 8 << 10
+
+// loadedSegmentBytes is for a run with costs, whose slow disks would otherwise do little but change files.
+const loadedSegmentBytes = 1 << 20
 
 func newDisk() *simdisk.Disk { return simdisk.New(segmentBytes) }
 

@@ -174,7 +174,7 @@ func (e *end) expect(f frame) {
 	}
 	f.at = w.now + w.about(w.pace.message) + e.inward().lag + e.inward().share.carry(w.now, f.message)
 	if from := e.far.owner.site.machine; from != e.owner.site.machine {
-		f.at += from.uplink.carry(w.now, f.message)
+		f.at += from.uplink.carry(w.now, f.message) + e.far.owner.site.linkTakes + e.owner.site.linkTakes
 	}
 	if n := len(e.arriving); n > 0 {
 		f.at = max(f.at, e.arriving[n-1].at)
@@ -203,6 +203,7 @@ func (e *end) deliver() {
 
 func (e *end) receive(m *wire.Message) {
 	from := e.far.owner
+	e.owner.spent += messageCost
 	if err := node.Admit(from.self, e.owner.self.Kind, m); err != nil {
 		if !from.site.lied {
 			e.owner.w.violate(WellMannered, "%s sent %s a bad message: %v", from.self.ID, e.owner.self.ID, err)

@@ -46,6 +46,7 @@ type process struct {
 	flushing bool
 	// flushAt is when the timer that its actor asked for fires.
 	flushAt time.Duration
+	loop
 }
 
 // spawn starts an instance at a site.
@@ -89,7 +90,10 @@ func (p *process) tickEvery(period time.Duration) {
 	var tick func()
 	handle := p.actor.Tick
 	tick = func() {
-		if p.pauses == 0 {
+		if p.w.hasCosts() {
+			p.ticksDue++
+			p.handle(func() {})
+		} else if p.pauses == 0 {
 			p.handle(handle)
 		}
 		if !p.dead {
@@ -106,6 +110,9 @@ func (p *process) after(delay time.Duration, run func()) { p.w.push(delay, p, ru
 func (p *process) handle(run func()) {
 	switch {
 	case p.dead:
+		return
+	case p.w.hasCosts():
+		p.gather(run)
 		return
 	case p.pauses > 0:
 		p.parked = append(p.parked, run)
@@ -189,6 +196,7 @@ func (p *process) Send(to string, m *wire.Message) {
 		return
 	}
 	far = p.copyOf(far)
+	p.spent += messageCost
 	if p.site.garbling > 0 {
 		m = p.garble(m)
 	}
@@ -216,7 +224,7 @@ func (p *process) Instance() uint64           { return p.instance }
 func (p *process) Now() time.Duration         { return p.w.now - p.bornAt }
 func (p *process) Wall() time.Time            { return epoch.Add(p.w.now) }
 func (p *process) Slept() time.Duration       { return 0 }
-func (p *process) Missed() node.Ticks         { return 0 }
+func (p *process) Missed() node.Ticks         { return p.missed }
 func (p *process) Sign(message []byte) []byte { return p.self.Key.(key).sign(message) }
 func (p *process) Disk() disk.FS              { return p.site.disk }
 func (p *process) Log() *slog.Logger          { return p.log }

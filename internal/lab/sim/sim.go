@@ -8,6 +8,8 @@
 // faults stop, and the cell must return to full health by itself (calm.go), but for an order to give up
 // a store that no replay could prove to be a liar's (dissents.go).
 // Some runs then go on to faults that do not pass (siege.go).
+//
+// A SlowCase has no storm, but slow machines under load (slowcases.go).
 package sim
 
 import (
@@ -15,6 +17,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 
 	"ledgerline/internal/core/node"
@@ -41,6 +44,7 @@ const (
 	Fair         Rule = "no healthy executor is ejected"
 	Steady       Rule = "no node fails without a cause"
 	WellMannered Rule = "nodes keep to the interfaces of links and variants"
+	Unslowed     Rule = "one slow machine does not slow the cell"
 	Recovers     Rule = "once faults stop, the cell returns to full health"
 )
 
@@ -67,6 +71,8 @@ type Result struct {
 	Fingerprint uint64
 	// Counts has the faults by name, the ejections by reason, and the replies checked.
 	Counts map[string]int
+	// Toll is that of a SlowCase. Of several runs, it has the worst of each figure.
+	Toll Toll
 }
 
 // world is one run.
@@ -87,20 +93,27 @@ type world struct {
 	hasRivals bool
 	// hasLayouts lets the monitors commit layouts.
 	hasLayouts bool
-	monitors   int
-	random     *rand.Rand
-	trace      io.Writer
-	result     Result
-	broken     *Violation
+	// apart gives each node a machine of its own.
+	apart bool
+	// variants and rated, unless 0, replace the seed's number of variants and the usual rating.
+	variants, rated int
+	monitors        int
+	random          *rand.Rand
+	trace           io.Writer
+	result          Result
+	broken          *Violation
 
 	cell     node.Cell
 	pace     pace
+	costs    costs
 	machines []*machine
 	sites    []*site
 	byID     map[string]*site
 	network  network
 	// working is the worker whose job is running, if any.
 	working *worker
+	// reads counts those that its job has answered, on any goroutine, and has yet to spend time on.
+	reads atomic.Int64
 
 	clients []*client
 	oracle  *oracle

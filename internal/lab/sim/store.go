@@ -132,6 +132,9 @@ func (s *store) Apply(checkpoint uint64, changes record.Batch) error {
 	if checkpoint <= s.checkpoint || s.machine != nil && s.machine.reached() < w.oracle.checkpoints[checkpoint].round {
 		w.violate(WellMannered, "%s moved its store from checkpoint %d to %d, backward or past its machine", s.p.self.ID, s.checkpoint, checkpoint)
 	}
+	if w.hasCosts() {
+		w.compute(w.costs.storing * w.oracle.writesBetween(s.checkpoint, checkpoint))
+	}
 	s.checkpoint = checkpoint
 	return s.write(changes, flushOdds)
 }
@@ -184,6 +187,7 @@ func (m *storeMachine) Apply(round *variant.Round, plan variant.Plan, now time.D
 	own, _ := plan.(*storePlan)
 	m.require(plan == nil || own.round == round && !own.released, "applied a round with a plan that is released, or another's")
 	m.require(len(m.views) < variant.MaxViews, "has too many views")
+	m.store.p.w.compute(m.store.p.w.costs.write * time.Duration(len(round.Writes)))
 	m.round = round.Number
 	m.views = append(m.views, round.Number)
 	view, err := m.Machine.Apply(round, nil, now, out)
@@ -214,6 +218,11 @@ type storeView struct {
 	variant.View
 	of    *storeMachine
 	round uint64
+}
+
+func (v storeView) Read(call *meta.Call, plan variant.Plan, index int, dst []byte) ([]byte, error) {
+	v.of.store.p.w.reads.Add(1)
+	return v.View.Read(call, plan, index, dst)
 }
 
 func (v storeView) Release() {

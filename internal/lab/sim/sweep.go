@@ -39,6 +39,7 @@ func (r *Result) Add(other Result) {
 	}
 	r.Simulated += other.Simulated
 	r.LongestRecovery = max(r.LongestRecovery, other.LongestRecovery)
+	r.Toll.worsen(other.Toll)
 	for what, n := range other.Counts {
 		r.Counts[what] += n
 	}

@@ -113,7 +113,8 @@ func (o *oracle) replied(from *process, to *site, replies *wire.Replies) {
 			continue
 		}
 		b.ballots = append(b.ballots, ballot{from.site, slices.Collect(wire.Items(reply.Replies))})
-		if !from.site.lied && !b.calls[0].Op.IsRead() && !from.hasJournaled(reply.RoundHash) {
+		// A run with costs cuts no power, and this check would take most of its time.
+		if !o.w.hasCosts() && !from.site.lied && !b.calls[0].Op.IsRead() && !from.hasJournaled(reply.RoundHash) {
 			o.w.violate(Durable, "%s answered a write before round %d was synced to its journal", from.self.ID, reply.Round)
 		}
 	}
@@ -158,7 +159,7 @@ func (o *oracle) ejected(e *wire.Ejection, at time.Duration) {
 	case wire.Ejection_DAMAGED:
 		deserved = deserved || s.diskHarmed || len(s.stopped) >= crashesForDamage
 	case wire.Ejection_STRANDED:
-		deserved = deserved || s.diskHarmed || s.rebuilding || o.lostItsSources(s)
+		deserved = deserved || s.diskHarmed || s.rebuilding || s.isSlowAt(at, excuseLasts) || o.lostItsSources(s)
 	case wire.Ejection_OPERATOR:
 		deserved = s.ordered
 	}

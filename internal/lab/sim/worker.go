@@ -47,12 +47,14 @@ func (k *worker) Do(run func() error, done func()) {
 	}
 }
 
-func (k *worker) begin() { k.p.after(k.p.w.about(k.p.w.pace.job), k.step) }
+func (k *worker) begin() { k.p.apart(k.p.w.about(k.p.w.pace.job), k.step) }
 
 func (k *worker) work(yield func(time.Duration) bool) {
 	defer k.p.w.blamePanic()
 	for k.yield = yield; ; {
-		if k.err = k.jobs[0].run(); !yield(0) {
+		k.err = k.jobs[0].run()
+		k.p.w.compute(k.p.w.costs.read * time.Duration(k.p.w.reads.Swap(0)))
+		if !yield(0) {
 			return
 		}
 	}
@@ -65,7 +67,7 @@ func (k *worker) step() {
 	switch {
 	case !ok:
 	case wait > 0:
-		k.p.after(wait, k.step)
+		k.p.apart(wait, k.step)
 	case k.err != nil:
 		k.p.Fail(fmt.Errorf("%s: %w", k.name, k.err))
 	default:
@@ -73,7 +75,11 @@ func (k *worker) step() {
 		if k.jobs = k.jobs[1:]; len(k.jobs) > 0 {
 			k.begin()
 		}
-		if done != nil {
+		switch {
+		case done == nil:
+		case k.p.w.hasCosts():
+			k.p.handle(done)
+		default:
 			done()
 		}
 	}
@@ -92,6 +98,9 @@ func (w *world) sleep(span time.Duration) {
 func (w *world) awaitDisk(op simdisk.Op, name string) error {
 	if op != simdisk.Write && !strings.HasPrefix(name, storeDir+"/") {
 		w.sleep(w.about(w.pace.sync))
+	}
+	if k := w.working; k != nil && op == simdisk.Sync && k.p.site.syncTakes > 0 {
+		w.sleep(k.p.site.syncTakes)
 	}
 	return nil
 }
