@@ -32,7 +32,8 @@ type offers struct {
 // It goes by Raft's own state: one whose disk hangs can win an election, and never apply an entry.
 func (m *Monitor) compareMonitors() {
 	r := m.replica
-	m.ping(m.fitness.Tick(r.diskWait(), r.raft == nil, m.state.Seats))
+	own := fitness.Condition{Missed: m.env.Missed(), DiskWait: r.diskWait(), Abstains: r.raft == nil, Leads: r.leads()}
+	m.ping(m.fitness.Tick(own, m.state.Seats))
 	for _, id := range m.cell.Monitors {
 		m.census.Of(id).Slow = m.fitness.HasSlowDisk(id)
 	}
@@ -46,7 +47,8 @@ func (m *Monitor) compareMonitors() {
 	}
 	i := slices.IndexFunc(successors, func(id string) bool { return r.mayOffer(m.idOf(id)) })
 	if i >= 0 {
-		m.env.Log().Warn("handing the lead to a fitter monitor", "monitor", successors[i], "disk_wait", r.diskWait().Duration())
+		m.env.Log().Warn("handing the lead to a fitter monitor", "monitor", successors[i], "disk_wait", r.diskWait().Duration(), "missed_ticks", m.fitness.MissedShare())
+		m.fitness.GiveWay()
 		r.handOver(m.idOf(successors[i]))
 	}
 }

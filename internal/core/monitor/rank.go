@@ -51,7 +51,7 @@ func (r *replica) ballotTrip() node.Ticks {
 	return max(left.Majority, r.m.fitness.Distance().Majority)
 }
 
-// precedence is this monitor's turn among those that it still hears, counted from the lost leader.
+// precedence is this monitor's turn among those that it still hears, counted from the lost leader. The slow ones come last.
 func (r *replica) precedence() node.Ticks {
 	turn := turnTicks + r.ballotTrip()
 	lost, monitors := r.lead(), rejoin.ID(len(r.m.cell.Monitors))
@@ -59,8 +59,15 @@ func (r *replica) precedence() node.Ticks {
 		return turn + r.jitter()
 	}
 	wait := node.Ticks(firstTurnTicks)
-	for id := lost%monitors + 1; id != r.m.self(); id = id%monitors + 1 {
-		if r.isPresent(id) {
+	place := func(id rejoin.ID) rejoin.ID {
+		after := (id + monitors - lost) % monitors
+		if r.m.fitness.IsSlow(r.m.nameOf(id)) {
+			return monitors + after
+		}
+		return after
+	}
+	for id := rejoin.ID(1); id <= monitors; id++ {
+		if id != lost && place(id) < place(r.m.self()) && r.isPresent(id) {
 			wait += turn
 		}
 	}

@@ -236,8 +236,11 @@ func (r *replica) receive(from rejoin.ID, data []byte) {
 	if raft.IsResponseMsg(message.GetType()) && !r.counts(from) {
 		return
 	}
+	before := r.term()
 	r.step(message)
 	switch {
+	case message.GetType() == raftpb.MsgPreVoteResp && !message.GetReject() && r.term() > before:
+		r.backOff() // a slow voter may have used up the election's time on the pre-vote
 	case message.GetType() == raftpb.MsgPreVote:
 		r.lend(from, logPositionIn(message))
 	case message.GetType() == raftpb.MsgPreVoteResp && len(message.Entries) > 0:

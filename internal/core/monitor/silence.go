@@ -16,6 +16,8 @@ type watch struct {
 	timeout.Timeout
 	// quiet is how long ago each peer last sent anything.
 	quiet [rejoin.MaxMonitors + 1]node.Ticks
+	// missed counts the ticks that this monitor has missed since each peer was last heard.
+	missed [rejoin.MaxMonitors + 1]node.Ticks
 	// majorityQuiet is how long a majority had been quiet at the last tick.
 	majorityQuiet node.Ticks
 	// suspect is the leader that was taken for lost, until it is heard again or its link closes.
@@ -53,7 +55,7 @@ func (r *replica) hear(from rejoin.ID) {
 	case r.lead():
 		w.Note(w.quiet[from])
 	}
-	w.quiet[from] = 0
+	w.quiet[from], w.missed[from] = 0, 0
 }
 
 func (r *replica) tickWatch() {
@@ -67,6 +69,9 @@ func (r *replica) tickWatch() {
 	}
 	w.majorityQuiet = majority
 	for id := range w.quiet {
+		if w.quiet[id] > 0 {
+			w.missed[id] += r.m.env.Missed()
+		}
 		w.quiet[id]++
 	}
 }
@@ -75,11 +80,13 @@ func (r *replica) tickWatch() {
 func (r *replica) suspectLeader() {
 	lead := r.lead()
 	quiet := r.watch.quiet[lead]
-	if lead == rejoin.Nobody || r.silence >= silenceTicks-1 || quiet < timeout.Least {
-		return
+	wait := quiet
+	// Once a peer has given up too, this monitor's own delays are no excuse: neither its stalls, nor what they added to the timeout.
+	if r.rivalry.isPreceded() {
+		quiet += r.watch.missed[lead]
+		wait = 2 * quiet
 	}
-	// Half will do once a peer has given up too, since the rest may be for delays that were this monitor's own.
-	if !r.timedOut(quiet) && !(r.rivalry.isPreceded() && r.timedOut(2*quiet)) {
+	if lead == rejoin.Nobody || r.silence >= silenceTicks-1 || quiet < timeout.Least || !r.timedOut(wait) {
 		return
 	}
 	r.m.env.Log().Info("taking the leader for lost", "monitor", r.m.nameOf(lead), "silence", quiet.Duration())

@@ -6993,7 +6993,9 @@ type Fitness struct {
 	// It has a vote, and no leader that commits.
 	Unserved bool `protobuf:"varint,4,opt,name=unserved,proto3" json:"unserved,omitempty"`
 	// Only from a leader.
-	Headway       *Headway `protobuf:"bytes,5,opt,name=headway,proto3" json:"headway,omitempty"`
+	Headway *Headway `protobuf:"bytes,5,opt,name=headway,proto3" json:"headway,omitempty"`
+	// How many of the last 2 s of ticks it has missed, or would as the leader. 0.7.0 does not say.
+	Missed        int64 `protobuf:"varint,6,opt,name=missed,proto3" json:"missed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7061,6 +7063,13 @@ func (x *Fitness) GetHeadway() *Headway {
 		return x.Headway
 	}
 	return nil
+}
+
+func (x *Fitness) GetMissed() int64 {
+	if x != nil {
+		return x.Missed
+	}
+	return 0
 }
 
 // Headway is how far a leader has got. Its followers judge it by that.
@@ -9792,13 +9801,14 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\afitness\x18\x02 \x01(\v2\x18.ledgerline.wire.FitnessR\afitness\"7\n" +
 	"\x04Echo\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x16\n" +
-	"\x06closed\x18\x02 \x01(\bR\x06closed\"\xac\x01\n" +
+	"\x06closed\x18\x02 \x01(\bR\x06closed\"\xc4\x01\n" +
 	"\aFitness\x12\x18\n" +
 	"\areaches\x18\x01 \x03(\tR\areaches\x12\x1b\n" +
 	"\tdisk_wait\x18\x02 \x01(\x03R\bdiskWait\x12\x1a\n" +
 	"\babstains\x18\x03 \x01(\bR\babstains\x12\x1a\n" +
 	"\bunserved\x18\x04 \x01(\bR\bunserved\x122\n" +
-	"\aheadway\x18\x05 \x01(\v2\x18.ledgerline.wire.HeadwayR\aheadway\"l\n" +
+	"\aheadway\x18\x05 \x01(\v2\x18.ledgerline.wire.HeadwayR\aheadway\x12\x16\n" +
+	"\x06missed\x18\x06 \x01(\x03R\x06missed\"l\n" +
 	"\aHeadway\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x18\n" +

@@ -44,6 +44,8 @@ type process struct {
 	pauses   int
 	parked   []func()
 	flushing bool
+	// missed counts the ticks that have fallen in pauses since the last.
+	missed node.Ticks
 	// flushAt is when the timer that its actor asked for fires.
 	flushAt time.Duration
 }
@@ -91,6 +93,9 @@ func (p *process) tickEvery(period time.Duration) {
 	tick = func() {
 		if p.pauses == 0 {
 			p.handle(handle)
+			p.missed = 0
+		} else {
+			p.missed++
 		}
 		if !p.dead {
 			p.w.after(period, tick)
@@ -216,7 +221,7 @@ func (p *process) Instance() uint64           { return p.instance }
 func (p *process) Now() time.Duration         { return p.w.now - p.bornAt }
 func (p *process) Wall() time.Time            { return epoch.Add(p.w.now) }
 func (p *process) Slept() time.Duration       { return 0 }
-func (p *process) Missed() node.Ticks         { return 0 }
+func (p *process) Missed() node.Ticks         { return p.missed }
 func (p *process) Sign(message []byte) []byte { return p.self.Key.(key).sign(message) }
 func (p *process) Disk() disk.FS              { return p.site.disk }
 func (p *process) Log() *slog.Logger          { return p.log }

@@ -1,14 +1,15 @@
 // Package fitness compares the monitors as leaders. Followers replace a leader that
-// commits nothing. They keep one whose disk is slow, or that no gateway
+// commits nothing. They keep one whose machine or disk is slow, or that no gateway
 // reaches, and the cell then answers late or not at all.
 //
-// Every monitor pings the other nodes, and tells its peers whom it reaches and how
-// long its disk takes. A defect is always relative to another monitor, since a
+// Every monitor pings the other nodes, and tells its peers whom it reaches, how many ticks
+// it misses and how long its disk takes. A defect is always relative to another monitor, since a
 // fault that all share is no reason to move the lead. All rank the same reports in
 // the same way, so the lead moves only to a better monitor and does not go round.
 package fitness
 
 import (
+	"cmp"
 	"slices"
 
 	"ledgerline/internal/core/node"
@@ -16,7 +17,8 @@ import (
 )
 
 const (
-	// reviewTicks is the time between two comparisons, and between pings of the other monitors.
+	// reviewTicks is the time between two comparisons, and between pings of the other monitors. It includes
+	// missed ticks, or the report of a slow monitor would be too old for its peers most of the time.
 	reviewTicks = node.Tenth / 2
 	// pingTicks is the time between pings of the gateways and executors.
 	pingTicks = 2 * reviewTicks
@@ -41,16 +43,18 @@ type Defects uint8
 
 // The defects, from the least to the worst.
 const (
-	SlowDisk Defects = 1 << iota
+	SlowMachine Defects = 1 << iota
+	SlowDisk
 	NoGateways
 	NoExecutors
 )
 
 // Table is one monitor's knowledge of them all. It is a state machine without I/O.
 type Table struct {
-	cell  *node.Cell
-	self  string
-	ticks node.Ticks
+	cell   *node.Cell
+	self   string
+	ticks  node.Ticks
+	stalls stalls
 	// echoedAt has the time of each gateway's and executor's last echo.
 	echoedAt map[string]node.Ticks
 	// monitors has an entry for each, this one too, in the cell's order.
@@ -98,15 +102,25 @@ func (t *Table) of(id string) *monitor {
 	return &t.monitors[i]
 }
 
-// Tick takes this monitor's wait for its disk, whether it has no vote, and the
-// places of holders and challengers. It returns the nodes to ping.
-func (t *Table) Tick(diskWait node.Ticks, abstains bool, seats []*wire.Seat) (due []string) {
+// Condition is this monitor's own, at a tick.
+type Condition struct {
+	// Missed is as in node.Env.
+	Missed, DiskWait node.Ticks
+	// Abstains says that it has no vote.
+	Abstains, Leads bool
+}
+
+// Tick also takes the places of holders and challengers. It returns the nodes to ping.
+func (t *Table) Tick(c Condition, seats []*wire.Seat) (due []string) {
 	t.ticks++
-	if t.ticks%reviewTicks != 0 {
+	before := t.stalls.now
+	t.stalls.tick(c.Missed)
+	isTimeFor := func(period node.Ticks) bool { return t.stalls.now/period > before/period }
+	if !isTimeFor(reviewTicks) {
 		return nil
 	}
 	others := t.gatewaysAndExecutors()
-	own := &wire.Fitness{DiskWait: int64(diskWait), Abstains: abstains}
+	own := &wire.Fitness{DiskWait: int64(c.DiskWait), Abstains: c.Abstains, Missed: int64(t.stalls.expected(c.Leads))}
 	for _, id := range others {
 		echoedAt, echoed := t.echoedAt[id]
 		if echoed && t.ticks-echoedAt <= reachTicks {
@@ -117,7 +131,7 @@ func (t *Table) Tick(diskWait node.Ticks, abstains bool, seats []*wire.Seat) (du
 	t.review(seats)
 	t.distance = t.DistanceAmong(func(string) bool { return true })
 	due = slices.DeleteFunc(slices.Clone(t.cell.Monitors), func(id string) bool { return id == t.self })
-	if t.ticks%pingTicks == 0 {
+	if isTimeFor(pingTicks) {
 		due = append(due, others...)
 	}
 	return due
@@ -135,7 +149,7 @@ func (t *Table) gatewaysAndExecutors() []string {
 func (t *Table) Ping(to string, unserved bool, headway *wire.Headway) *wire.Ping {
 	ping := &wire.Ping{SentAt: int64(t.ticks)}
 	if own := t.of(t.self).report; own != nil && t.of(to) != nil {
-		ping.Fitness = &wire.Fitness{Reaches: own.Reaches, DiskWait: own.DiskWait, Abstains: own.Abstains, Unserved: unserved, Headway: headway}
+		ping.Fitness = &wire.Fitness{Reaches: own.Reaches, DiskWait: own.DiskWait, Abstains: own.Abstains, Missed: own.Missed, Unserved: unserved, Headway: headway}
 	}
 	return ping
 }
@@ -207,6 +221,9 @@ func (t *Table) defectsOf(report *wire.Fitness, seats []*wire.Seat) (defects Def
 		if other.votes() && slowFactor*other.report.DiskWait < report.DiskWait {
 			fasterDisks++
 		}
+		if other.votes() && node.Ticks(report.Missed-other.report.Missed) >= slowMargin {
+			defects |= SlowMachine
+		}
 		if 2*t.gatewaysIn(report) < t.gatewaysIn(other.report) {
 			defects |= NoGateways
 		}
@@ -248,7 +265,9 @@ func (t *Table) Ranking() (ids []string) {
 			ids = append(ids, m.id)
 		}
 	}
-	slices.SortStableFunc(ids, func(a, b string) int { return int(t.of(a).defects) - int(t.of(b).defects) })
+	slices.SortStableFunc(ids, func(a, b string) int {
+		return cmp.Or(cmp.Compare(t.of(a).defects, t.of(b).defects), cmp.Compare(t.of(a).report.Missed, t.of(b).report.Missed))
+	})
 	return ids
 }
 
