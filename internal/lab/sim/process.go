@@ -44,6 +44,8 @@ type process struct {
 	pauses   int
 	parked   []func()
 	flushing bool
+	// missed counts the ticks that have fallen in pauses since the last.
+	missed node.Ticks
 	// flushAt is when the timer that its actor asked for fires.
 	flushAt time.Duration
 	loop
@@ -95,6 +97,9 @@ func (p *process) tickEvery(period time.Duration) {
 			p.handle(func() {})
 		} else if p.pauses == 0 {
 			p.handle(handle)
+			p.missed = 0
+		} else {
+			p.missed++
 		}
 		if !p.dead {
 			p.w.after(period, tick)
