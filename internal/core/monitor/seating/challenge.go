@@ -155,9 +155,9 @@ func (d *draft) givesWay(challengers []*wire.Seat) int {
 }
 
 // begin starts a tenure from a checkpoint cut in this very round, so that the executor never
-// meets the request that felled the holder. If nobody is left to certify one, it replays from its own.
+// meets the request that felled the holder. If nobody is left to certify one soon, it replays from its own.
 func (d *draft) begin(place int, standby *wire.Seat) {
-	if d.othersSettle(int(standby.Challenges)) {
+	if d.othersSettle(int(standby.Challenges)) && !slices.ContainsFunc(d.places[:wire.SeatCount], d.holdsUp) {
 		d.entry.Cut = true
 		standby.Base = d.state.LastCut() + 1
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ledgerline/internal/core/incarnation"
+	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 )
 
@@ -18,6 +19,8 @@ const (
 	memory = 10 * time.Minute
 	// firstAvoidance counts from the last of them, and doubles with each earlier one.
 	firstAvoidance = 30 * time.Second
+	// heldUpTicks is the wait for a second vote from which clients are held up.
+	heldUpTicks = node.Tenth
 )
 
 func (d *draft) machineOf(id string) string { return d.judge.MachineOf(id) }
@@ -66,10 +69,19 @@ func (d *draft) tooSlowOn(machine string) []time.Duration {
 	})
 }
 
-// holdsUp reports whether a holder is on a slow machine while the cell cannot do its load. It need not be
-// behind: if two seats are there, the cell goes at their pace.
+// holdsUp reports whether clients wait for a holder on a slow machine. It need not be behind: with two seats there, the cell goes at their pace.
 func (d *draft) holdsUp(holder *wire.Seat) bool {
-	return d.judge.Starved() && !holder.Empty() && d.onSlowMachine(holder.Executor)
+	if holder.Empty() || d.judge.Unsettled().Age < heldUpTicks || !d.census.Hears(holder.Executor) {
+		return false
+	}
+	place := d.state.SeatOf(holder.Executor)
+	return d.judge.Voted(place) <= d.judge.Settled() && d.onSlowMachine(holder.Executor)
+}
+
+// hasPassed reports whether a challenger on a sound machine has left such a holder well behind it.
+func (d *draft) hasPassed(challenger *wire.Seat) bool {
+	own := d.judge.Backlog(d.state.SeatOf(challenger.Executor)).Age
+	return !d.onSlowMachine(challenger.Executor) && d.judge.Unsettled().Age >= 2*own+heldUpTicks
 }
 
 // isSuspect reports whether a holder is too slow on an executor's machine, or lately was.

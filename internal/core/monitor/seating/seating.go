@@ -129,7 +129,7 @@ func (d *draft) changeHolder(seat int) {
 		d.promote(seat, replacement)
 	case standing.Late() && replacement != nil && d.outdoes(replacement, standing):
 		d.overtake(seat, replacement, "owed "+standing.Owes)
-	case d.holdsUp(holder) && replacement != nil && d.isQuickerElsewhere(replacement, standing):
+	case d.holdsUp(holder) && replacement != nil && d.hasPassed(replacement):
 		d.overtake(seat, replacement, "held the cell up from a slow machine")
 	case replacement != nil && d.entry.Retire == "" && d.succeeds(seat, replacement):
 		d.retire(holder)
@@ -148,12 +148,6 @@ func (d *draft) overtake(seat int, replacement *wire.Seat, fault string) {
 	}
 	d.eject(late)
 	d.promote(seat, replacement)
-}
-
-// isQuickerElsewhere reports whether a challenger on a sound machine keeps the pace, with under half a holder's drag.
-func (d *draft) isQuickerElsewhere(challenger *wire.Seat, holder judge.Standing) bool {
-	standing := d.judge.Standing(challenger)
-	return standing.KeepsPace && !d.onSlowMachine(challenger.Executor) && holder.Drag > 2*standing.Drag+node.Tick
 }
 
 // outdoes reports whether a ready challenger has shown that it is better than a late holder.
