@@ -46,6 +46,8 @@ type process struct {
 	flushing bool
 	// missed counts the ticks that have fallen in pauses since the last.
 	missed node.Ticks
+	// tickedAt is when its last tick was due.
+	tickedAt time.Duration
 	// flushAt is when the timer that its actor asked for fires.
 	flushAt time.Duration
 	loop
@@ -92,6 +94,7 @@ func (p *process) tickEvery(period time.Duration) {
 	var tick func()
 	handle := p.actor.Tick
 	tick = func() {
+		p.tickedAt = p.w.now
 		if p.w.hasCosts() {
 			p.ticksDue++
 			p.handle(func() {})

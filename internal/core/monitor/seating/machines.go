@@ -69,26 +69,44 @@ func (d *draft) tooSlowOn(machine string) []time.Duration {
 	})
 }
 
-// holdsUp reports whether clients wait for a holder on a slow machine. It need not be behind: with two seats there, the cell goes at their pace.
+// holdsUp reports whether clients wait for a holder on a slow machine. It need not be behind: with two seats there, the cell goes
+// at their pace. Those two also show that it is slow, if the third has passed them and the cell falls short of its rating.
 func (d *draft) holdsUp(holder *wire.Seat) bool {
 	if holder.Empty() || d.judge.Unsettled().Age < heldUpTicks || !d.census.Hears(holder.Executor) {
 		return false
 	}
-	place := d.state.SeatOf(holder.Executor)
-	return d.judge.Voted(place) <= d.judge.Settled() && d.onSlowMachine(holder.Executor)
+	if d.judge.Voted(d.state.SeatOf(holder.Executor)) > d.judge.Settled() {
+		return false
+	}
+	elsewhere := d.holdersAwayFrom(holder.Executor)
+	return d.onSlowMachine(holder.Executor) || d.judge.Starved() && d.judge.Seated() == wire.SeatCount && len(elsewhere) == 1 && d.hasPassed(elsewhere[0])
 }
 
-// hasPassed reports whether a challenger on a sound machine has left such a holder well behind it.
-func (d *draft) hasPassed(challenger *wire.Seat) bool {
-	own := d.judge.Backlog(d.state.SeatOf(challenger.Executor)).Age
-	return !d.onSlowMachine(challenger.Executor) && d.judge.Unsettled().Age >= 2*own+heldUpTicks
+// hasPassed reports whether a holder or challenger has left those for which clients wait well behind it.
+func (d *draft) hasPassed(named *wire.Seat) bool {
+	return d.judge.Unsettled().Age >= 2*d.judge.Backlog(d.state.SeatOf(named.Executor)).Age+heldUpTicks
+}
+
+// frees reports whether a challenger should replace a holder that holds the cell up. Two seats do not
+// go back to a machine that was too slow, or a cell that two machines cannot carry would swap for ever.
+func (d *draft) frees(challenger, holder *wire.Seat) bool {
+	machine := d.machineOf(challenger.Executor)
+	joins := len(d.holdersAwayFrom(challenger.Executor)) < d.judge.Seated()
+	return machine != d.machineOf(holder.Executor) && !d.judge.SlowMachine(machine) && !(joins && avoided(d.tooSlowOn(machine))) && d.hasPassed(challenger)
+}
+
+// holdersAwayFrom returns the committed holders on other machines than an executor's.
+func (d *draft) holdersAwayFrom(executor string) []*wire.Seat {
+	return slices.DeleteFunc(slices.Clone(d.state.Seats[:wire.SeatCount]), func(holder *wire.Seat) bool {
+		return holder.Empty() || d.machineOf(holder.Executor) == d.machineOf(executor)
+	})
 }
 
 // isSuspect reports whether a holder is too slow on an executor's machine, or lately was.
 func (d *draft) isSuspect(executor string) bool {
 	machine := d.machineOf(executor)
 	return avoided(d.tooSlowOn(machine)) || slices.ContainsFunc(d.places[:wire.SeatCount], func(holder *wire.Seat) bool {
-		return d.judge.Standing(holder).Behind && d.machineOf(holder.Executor) == machine
+		return !holder.Empty() && d.machineOf(holder.Executor) == machine && (d.judge.Standing(holder).Behind || d.holdsUp(holder))
 	})
 }
 

@@ -129,7 +129,7 @@ func (d *draft) changeHolder(seat int) {
 		d.promote(seat, replacement)
 	case standing.Late() && replacement != nil && d.outdoes(replacement, standing):
 		d.overtake(seat, replacement, "owed "+standing.Owes)
-	case d.holdsUp(holder) && replacement != nil && d.hasPassed(replacement):
+	case d.holdsUp(holder) && replacement != nil && d.frees(replacement, holder):
 		d.overtake(seat, replacement, "held the cell up from a slow machine")
 	case replacement != nil && d.entry.Retire == "" && d.succeeds(seat, replacement):
 		d.retire(holder)

@@ -70,6 +70,9 @@ func (d *draft) totalExposure(seats []*wire.Seat) (exposure int) {
 	return exposure
 }
 
+// everySeat is the least exposure of an executor that would put all three on one machine.
+const everySeat = 2 * wire.SeatCount
+
 // exposure counts the other seats that one failure could take along with an
 // executor in seat i. One on its machine outweighs all in its site.
 func (d *draft) exposure(executor string, seats []*wire.Seat, i int) (exposure int) {
