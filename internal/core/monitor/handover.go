@@ -35,7 +35,7 @@ func (m *Monitor) compareMonitors() {
 	own := fitness.Condition{Missed: m.env.Missed(), DiskWait: r.diskWait(), Abstains: r.raft == nil, Leads: r.leads()}
 	m.ping(m.fitness.Tick(own, m.state.Seats))
 	for _, id := range m.cell.Monitors {
-		m.census.Of(id).Slow = m.fitness.HasSlowDisk(id)
+		m.census.Of(id).SlowDisk, m.census.Of(id).MissesTicks = m.fitness.HasSlowDisk(id), m.fitness.IsSlow(id)
 	}
 	r.ageOffers()
 	if !r.leads() || r.handingOver() {

@@ -26,8 +26,8 @@ type Entry struct {
 	Linked  bool
 	Status  *wire.Status
 	Process *wire.Process
-	// Slow says that a monitor's disk has long been slow beside the others'.
-	Slow bool
+	// SlowDisk says that a monitor's disk has long been slow beside the others'. MissesTicks says the like of its processor, now or when it last led.
+	SlowDisk, MissesTicks bool
 
 	// former is its last incarnation before Peer's.
 	former *node.Peer

@@ -180,7 +180,7 @@ func TestOneVariantBlamesAMachineOnlyWithItsMonitor(t *testing.T) {
 	}
 	c.layout.Monitors = []string{"m1"}
 	c.census.Of("m1").Process = c.census.Of("c1").Process
-	c.census.Of("m1").Slow = true
+	c.census.Of("m1").SlowDisk = true
 	c.runWithSlowHolders(5)
 	if !c.blames("z") || c.runWithSlowHolders(70) > 0 {
 		t.Error(c.status())

@@ -8,12 +8,13 @@ import (
 )
 
 // A machine is slow if its warden is later than slowFactor times the median machine's, by over leastSlowness.
+// Any less will do if its monitor misses ticks too.
 const (
 	slowFactor    = 3
 	leastSlowness = 10 * time.Millisecond
 )
 
-// SlowMachine reports whether a machine with executors is measured slow beside the others, by its warden or by its monitor's disk.
+// SlowMachine reports whether a machine with executors is measured slow beside the others, by its warden or by its monitor.
 // An executor that is slow by itself does not show here, so no liar has a say.
 func (j *Judge) SlowMachine(machine string) bool {
 	if j.slowMachines == nil {
@@ -36,8 +37,12 @@ func (j *Judge) findSlowMachines() []string {
 	usual := median(slices.Clone(delays))
 	slow := []string{}
 	for i, machine := range machines {
-		slowDisk := func(monitor string) bool { return j.census.Of(monitor).Slow && j.MachineOf(monitor) == machine }
-		if delays[i] > slowFactor*usual+leastSlowness || len(machines) > 1 && slices.ContainsFunc(j.cell.Monitors, slowDisk) {
+		excess := delays[i] - slowFactor*usual
+		showsIt := func(monitor string) bool {
+			e := j.census.Of(monitor)
+			return j.MachineOf(monitor) == machine && (e.SlowDisk || e.MissesTicks && excess > 0)
+		}
+		if excess > leastSlowness || len(machines) > 1 && slices.ContainsFunc(j.cell.Monitors, showsIt) {
 			slow = append(slow, machine)
 		}
 	}

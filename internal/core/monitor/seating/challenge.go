@@ -231,7 +231,7 @@ func (d *draft) drawbacks(candidate *wire.Seat) []uint64 {
 		named = append(named, challenger.Executor)
 	}
 	sameVariant := func(executor string) bool { return d.judge.VariantOf(executor) == candidate.Variant }
-	exposure := d.exposure(candidate.Executor, d.likelyHolders(), seat)
+	machine, exposure := d.machineOf(candidate.Executor), d.exposure(candidate.Executor, d.likelyHolders(), seat)
 	return []uint64{
 		oneIf(slices.Contains(d.contests[seat].tried, candidate.Executor)),
 		oneIf(!d.judge.Current(candidate.Executor)),
@@ -239,7 +239,8 @@ func (d *draft) drawbacks(candidate *wire.Seat) []uint64 {
 		oneIf(slices.ContainsFunc(named, sameVariant)),
 		d.distrust(seat, candidate.Variant),
 		oneIf(d.state.Doubts(candidate.Executor)),
-		oneIf(d.isSuspect(candidate.Executor) || exposure >= everySeat),
+		oneIf(d.lagsOn(machine)),
+		oneIf(avoided(d.tooSlowOn(machine)) || exposure >= everySeat),
 		uint64(exposure),
 		uint64(bits.Len64(uint64(d.census.MachineDelay(candidate.Executor) / node.Tick))),
 		d.state.Certified - candidate.Base,

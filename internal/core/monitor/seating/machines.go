@@ -102,17 +102,16 @@ func (d *draft) holdersAwayFrom(executor string) []*wire.Seat {
 	})
 }
 
-// isSuspect reports whether a holder is too slow on an executor's machine, or lately was.
-func (d *draft) isSuspect(executor string) bool {
-	machine := d.machineOf(executor)
-	return avoided(d.tooSlowOn(machine)) || slices.ContainsFunc(d.places[:wire.SeatCount], func(holder *wire.Seat) bool {
+// lagsOn reports whether a holder is too slow on a machine now.
+func (d *draft) lagsOn(machine string) bool {
+	return slices.ContainsFunc(d.places[:wire.SeatCount], func(holder *wire.Seat) bool {
 		return !holder.Empty() && d.machineOf(holder.Executor) == machine && (d.judge.Standing(holder).Behind || d.holdsUp(holder))
 	})
 }
 
 // seemsSound reports whether an executor's machine may get a seat that is in order where it is.
 func (d *draft) seemsSound(executor string) bool {
-	return !d.onSlowMachine(executor) && !d.isSuspect(executor)
+	return !d.onSlowMachine(executor) && !avoided(d.tooSlowOn(d.machineOf(executor)))
 }
 
 func (d *draft) machineAlarms() (alarms []string) {
