@@ -324,8 +324,8 @@ func (c *cell) lag() node.Ticks {
 func (c *cell) tick() {
 	c.longestLag = max(c.longestLag, c.lag())
 	progress := Progress{
-		Proposed: uint64(c.proposed()), Committed: uint64(c.committed), Settled: uint64(c.settled), SuccessorTrails: c.successorTrails,
-		OldestOmission: c.lag(), SlowestStore: c.storeLag, Shorthanded: c.shorthanded, TwoLag: c.twoLag, Now: c.clock,
+		Proposed: uint64(c.proposed()), Committed: uint64(c.committed), Settled: uint64(c.settled),
+		OldestOmission: c.lag(), Standbys: c.storeLag, Shorthanded: c.shorthanded, Overtaxed: c.twoLag || c.successorTrails, Now: c.clock,
 	}
 	for _, bundle := range c.gate.Tick(c.backlogs(), progress) {
 		c.calls[bundle] = slices.DeleteFunc(c.calls[bundle], c.triesAgain)
@@ -354,7 +354,6 @@ func (c *cell) elect() {
 	old := c.gate
 	c.gate = NewGate(int(c.rating))
 	c.gate.ordered, c.gate.unreleased = old.unreleased, old.unreleased
-	c.gate.floor.tickedAt = c.clock
 	for _, bundle := range old.Drain() {
 		c.gate.Admit(bundle)
 	}

@@ -27,7 +27,7 @@ const (
 type Backlogs struct {
 	// Second is that of the second-fastest holder, which one liar cannot make longer.
 	Second uint64
-	// Slowest is the longest of any holder, or of a challenger that the cell may wait for.
+	// Slowest is the longest of the executors that the cell waits for, one for each seat.
 	Slowest uint64
 }
 
@@ -35,23 +35,23 @@ type Backlogs struct {
 type Progress struct {
 	// These are the last rounds that the leader has proposed, that it has committed, and that two holders agree on.
 	Proposed, Committed, Settled uint64
-	// These count the checkpoints that the second-fastest seat's store, and the slowest of all, have yet to apply.
-	SecondStore, SlowestStore uint64
+	// These count the checkpoints that the second-fastest seat's store, and the best standbys of two variants, have yet to apply.
+	SecondStore, Standbys uint64
 	// OldestOmission is the longest that an executor which counts in Backlogs.Slowest has been owing anything.
 	OldestOmission node.Ticks
 	// Shorthanded is set while a seat is vacant or silent. The second-fastest may then be the liar.
 	Shorthanded bool
-	// TwoLag is set while a holder and a challenger of another variant both fail to keep the pace. One of them is honest.
-	TwoLag bool
-	// SuccessorTrails is set while the third vote waits for an executor of another variant than the one that was just ejected.
-	SuccessorTrails bool
+	// Overtaxed is set while no executor for some seat can do the load, and neither one liar nor one machine can be the reason.
+	Overtaxed bool
 	// Now is the leader's monotonic clock.
 	Now time.Duration
 }
 
 // Gate keeps bundles until they may be ordered. Up to then they can still be refused, and have certainly had no effect.
 type Gate struct {
-	now                   node.Ticks
+	now node.Ticks
+	// clock is now and the ticks that the leader has missed. Bundles age by it.
+	clock                 float64
 	urgent, reads, writes bundles
 	// admitted counts the bundles so far, and so says which of two came first.
 	admitted uint64
@@ -62,16 +62,14 @@ type Gate struct {
 	ordered, unreleased uint64
 	progress            Progress
 	window              window
-	floor               floor
+	brake               brake
+	third               third
 	usage               usage
 	// measured is set once the window has had time to grow.
 	measured bool
 	// These say that work has waited for the window, or for an executor that trails, since the last tick.
 	full, braked, urgentBraked bool
-	// slowestDone is all the weight that the slowest has done, and slowestPace its recent mean in a tick.
-	slowestDone, slowestPace float64
-	// meanOmission is OldestOmission over about the last second.
-	meanOmission float64
+	rule                       Rule
 	// pressedAt is when each gateway last had calls waiting for its part of the budget.
 	pressedAt map[string]node.Ticks
 	// hurtAt is when anything was last refused, or came close to it.
@@ -92,7 +90,8 @@ type bundles struct {
 type admitted struct {
 	*wire.Bundle
 	number uint64
-	at     node.Ticks
+	// at is by the gate's clock, and 0 until the next tick has read that.
+	at float64
 	// otherBefore is all the weight of the other kind, reads or writes, that was admitted before it.
 	otherBefore uint64
 }
@@ -102,6 +101,21 @@ func (q *bundles) take() *wire.Bundle {
 	q.weight -= uint64(bundle.Cost)
 	q.taken += uint64(bundle.Cost)
 	return bundle
+}
+
+// date notes the time on those that have come since the last tick. That may have been long ago, and they only just now.
+func (q *bundles) date(clock float64) {
+	for i := len(q.fifo) - 1; i >= 0 && q.fifo[i].at == 0; i-- {
+		q.fifo[i].at = clock
+	}
+}
+
+// waited is the age of the oldest.
+func (q *bundles) waited(clock float64) node.Ticks {
+	if q.empty() || q.first().at == 0 {
+		return 0
+	}
+	return node.Ticks(clock - q.first().at)
 }
 
 // aheadOf is the queue's weight if it has been waiting for longer than another, which is not empty.
@@ -123,16 +137,14 @@ func (q *bundles) toPass(ahead float64) float64 {
 
 // NewGate returns the gate of a new leader, whose cell is rated for so many operations a second.
 func NewGate(ratedLoad int) *Gate {
-	return &Gate{floor: newFloor(ratedLoad), pressedAt: map[string]node.Ticks{}, hurtAt: -newsTicks}
+	return &Gate{brake: newBrake(ratedLoad), pressedAt: map[string]node.Ticks{}, hurtAt: -newsTicks}
 }
 
 // Admit reports whether a bundle may wait to be ordered, and if so keeps it.
 func (g *Gate) Admit(bundle *wire.Bundle) bool {
-	g.floor.busy = offerTicks
-	if bundle.Urgent {
-		g.floor.urgentExcess += float64(bundle.Cost)
-	} else {
-		g.floor.offer(float64(bundle.Count), float64(bundle.Cost))
+	if !bundle.Urgent {
+		g.brake.calls += float64(bundle.Count)
+		g.brake.weight += float64(bundle.Cost)
 	}
 	isWrite := g.queueOf(bundle) == &g.writes
 	switch {
@@ -163,7 +175,7 @@ func (g *Gate) enqueue(bundle *wire.Bundle) {
 	if q == other {
 		other = &g.writes
 	}
-	q.push(admitted{bundle, g.admitted, g.now, other.taken + other.weight})
+	q.push(admitted{bundle, g.admitted, 0, other.taken + other.weight})
 	q.weight += uint64(bundle.Cost)
 }
 
@@ -179,7 +191,7 @@ func (g *Gate) Next(seats Backlogs) *wire.Bundle {
 func (g *Gate) NextWrite(seats Backlogs) *wire.Bundle {
 	switch {
 	case g.urgent.empty():
-	case g.floor.urgentCredit <= 0 && g.trailsUrgent(seats):
+	case g.brake.urgentCredit <= 0 && g.trails(seats):
 		g.urgentBraked = true
 	default:
 		ahead := g.aheadOfUrgent(seats)
@@ -202,7 +214,7 @@ func (g *Gate) nextOf(q, other *bundles, seats Backlogs) *wire.Bundle {
 	}
 	ahead := q.toPass(float64(max(q.first().otherBefore, other.taken) - other.taken))
 	switch {
-	case g.floor.credit <= ahead && g.trails(seats):
+	case g.brake.credit <= ahead && g.trails(seats):
 		g.braked = g.braked || ahead == 0
 		return nil
 	case !g.hasRoom(seats, ahead):
@@ -212,9 +224,9 @@ func (g *Gate) nextOf(q, other *bundles, seats Backlogs) *wire.Bundle {
 	return q.first().Bundle
 }
 
-// aheadOfUrgent is what a flood of renewals must leave room for. That is nothing while the floor holds the others back.
+// aheadOfUrgent is what a flood of renewals must leave room for. That is nothing while the brake holds the others back.
 func (g *Gate) aheadOfUrgent(seats Backlogs) float64 {
-	if g.floor.credit <= 0 && g.trails(seats) {
+	if g.brake.credit <= 0 && g.trails(seats) {
 		return 0
 	}
 	return g.urgent.toPass(g.writes.aheadOf(&g.urgent) + g.reads.aheadOf(&g.urgent))
@@ -232,7 +244,7 @@ func (g *Gate) Order(bundle *wire.Bundle) {
 	g.ordered += uint64(bundle.Cost)
 	g.unreleased += uint64(bundle.Cost)
 	g.window.spend(float64(bundle.Cost), bundle.Urgent)
-	g.floor.spend(float64(bundle.Cost), bundle.Urgent)
+	g.brake.spend(float64(bundle.Cost), bundle.Urgent)
 	if bundle.Urgent {
 		g.respite.renewingUntil = g.now + patienceTicks
 	}
@@ -251,43 +263,28 @@ func (g *Gate) room() float64 {
 	if g.measured {
 		return g.window.size()
 	}
-	return max(g.window.size(), g.floor.ratedCalls*maxWeightPerCall*float64(g.window.length()))
+	return max(g.window.size(), g.brake.ratedCalls*maxWeightPerCall*float64(g.window.length()))
 }
 
 // inHand is the weight that has been ordered, and that two seats have yet to do.
 func (g *Gate) inHand(seats Backlogs) float64 { return float64(seats.Second + g.unreleased) }
 
-// trails reports whether the cell waits for every executor, and one needs time to catch up with the two fastest seats.
-func (g *Gate) trails(seats Backlogs) bool {
-	if !g.floor.applies() {
-		return false
-	}
-	return g.isAnyBehind(seats)
+// trails reports whether the third vote, or the standbys, need time to catch up with the two fastest seats.
+func (g *Gate) trails(seats Backlogs) bool { return g.thirdTrails(seats) || g.standbysTrail() }
+
+// To wait for stores brings no vote back, so an overtaxed seat is no reason.
+func (g *Gate) standbysTrail() bool {
+	return g.progress.Standbys > trailStoreLag && (!g.brake.overrated || g.brake.shortfall.holds())
 }
 
-// trailsUrgent is trails for renewals and keepalives, which can be over the rating by themselves.
-func (g *Gate) trailsUrgent(seats Backlogs) bool {
-	return (g.floor.applies() || g.floor.urgentOver > 0) && g.isAnyBehind(seats)
-}
-
-func (g *Gate) isAnyBehind(seats Backlogs) bool {
-	return g.isSeatBehind(seats) || g.isStoreBehind()
-}
-
-// To wait for a store brings no vote back, so a succession alone is no reason.
-func (g *Gate) isStoreBehind() bool { return g.progress.SlowestStore > trailStoreLag && g.Waits() }
-
-func (g *Gate) isSeatBehind(seats Backlogs) bool {
-	// The leeway is for hiccups. One that always lags has less, or it would owe for too long, which shows too late to steer by.
-	leeway := max(float64(trailTicks)-2*g.meanOmission, 0)
+func (g *Gate) thirdTrails(seats Backlogs) bool {
 	// This must not shrink as the two fastest run dry, or each wait would feed on itself, and end in a burst.
-	allowed := max(g.slowestPace*(float64(g.window.length())+leeway), g.inHand(seats), leastWindow)
-	return float64(seats.Slowest+g.unreleased) > allowed || g.progress.OldestOmission > trailOmission
+	allowed := max(g.third.allowed(&g.window), g.inHand(seats), leastWindow)
+	return float64(seats.Slowest+g.unreleased) > allowed || g.progress.OldestOmission > trailTicks
 }
 
 // Hear takes a gateway's word on what waits there.
 func (g *Gate) Hear(gateway string, demand *wire.Demand) {
-	g.floor.offer(float64(demand.Calls), float64(demand.Weight))
 	if demand.Pressed {
 		g.pressedAt[gateway] = g.now
 	}
@@ -297,15 +294,18 @@ func (g *Gate) Hear(gateway string, demand *wire.Demand) {
 	if demand.RefusesRenewals {
 		g.owedUntil = max(g.owedUntil, g.now+newsTicks)
 	}
-	// Or each election would lend a liar another ten seconds.
-	g.floor.borrowed = max(g.floor.borrowed, float64(demand.BorrowedTicks))
 }
 
 // Tick advances the gate's time. It returns the bundles that have waited too long, which are to be refused.
 func (g *Gate) Tick(seats Backlogs, progress Progress) (refused []*wire.Bundle) {
 	g.now++
+	elapsed := 1.0
+	if g.now > 1 {
+		elapsed = max(float64(progress.Now-g.progress.Now)/float64(node.Tick), 1)
+	}
+	g.clock += elapsed
 	g.progress = progress
-	g.followSlowest(seats)
+	g.third.tick(&g.window, float64(g.ordered-g.unreleased)-float64(seats.Slowest), progress.OldestOmission)
 	inHand := g.inHand(seats)
 	hurt := g.now-g.hurtAt < newsTicks
 	g.window.tick(progress, float64(g.ordered)-inHand, inHand == 0, g.full, g.braked || g.urgentBraked)
@@ -313,35 +313,24 @@ func (g *Gate) Tick(seats Backlogs, progress Progress) (refused []*wire.Bundle) 
 	g.window.advanceProbe(progress, inHand, hurt)
 
 	for _, q := range g.queues() {
-		for !q.empty() && g.now-q.first().at > MaxWait {
+		q.date(g.clock)
+		for q.waited(g.clock) >= MaxWait {
 			refused = append(refused, q.take())
 			if q == &g.urgent {
 				g.owedUntil = g.now + patienceTicks + newsTicks // as after a refusal at a gateway
 			}
 		}
-		if !q.empty() && g.now-q.first().at > hurtTicks {
+		if q.waited(g.clock) >= hurtTicks {
 			g.hurtAt = g.now
 		}
 	}
-	g.floor.followUrgent(progress, g.urgentBraked)
-	g.floor.tick(&g.window, progress, g.bearable(seats), g.trails(seats), g.isStoreBehind() && !g.isSeatBehind(seats), g.braked, hurt)
+	g.brake.weigh(&g.window, progress, g.braked, hurt)
+	g.brake.refill(elapsed, g.third.bearable(seats, progress.OldestOmission), g.trails(seats))
+	g.rule = g.findRule(seats)
 	g.followUsage()
 	g.followRespite()
 	g.full, g.braked, g.urgentBraked = false, false, false
 	return refused
-}
-
-func (g *Gate) followSlowest(seats Backlogs) {
-	done := max(float64(g.ordered-g.unreleased)-float64(seats.Slowest), g.slowestDone)
-	g.slowestPace += (done - g.slowestDone - g.slowestPace) / float64(max(trailOmission, g.window.delay))
-	g.slowestDone = done
-	g.meanOmission += (float64(g.progress.OldestOmission) - g.meanOmission) / float64(node.Second)
-}
-
-// bearable is most of the slowest executor's own pace. The rest lets it catch up, and is more the further it is behind.
-func (g *Gate) bearable(seats Backlogs) float64 {
-	arrears := max(float64(seats.Slowest)-float64(seats.Second), g.slowestPace*float64(max(g.progress.OldestOmission, trailOmission)))
-	return g.slowestPace - arrears/float64(catchUpTicks)
 }
 
 func (g *Gate) queues() [3]*bundles { return [...]*bundles{&g.urgent, &g.writes, &g.reads} }
@@ -353,10 +342,10 @@ func (g *Gate) HasFullRound() bool { return g.reads.weight+g.writes.weight >= ui
 func (g *Gate) WantsRound() bool { return g.window.stage == awaitingRound }
 
 // Waits reports whether the cell is full, and so waits for an executor that trails.
-func (g *Gate) Waits() bool { return g.floor.over > 0 || g.floor.urgentOver > 0 || g.Starved() }
+func (g *Gate) Waits() bool { return g.brake.overRating > 0 || g.Starved() }
 
 // Starved reports whether it does so because it cannot do its rated load.
-func (g *Gate) Starved() bool { return g.floor.sinceShortfall < lingerTicks }
+func (g *Gate) Starved() bool { return g.brake.starved > 0 }
 
 // Busy reports whether it has little capacity to spare.
 func (g *Gate) Busy() bool { return g.usedPercent() >= wire.BusyPercent }
@@ -365,7 +354,7 @@ func (g *Gate) Busy() bool { return g.usedPercent() >= wire.BusyPercent }
 func (g *Gate) Budget() *wire.Budget {
 	budget := &wire.Budget{
 		Full: g.window.isLimiting(), CommitMs: uint32(g.window.commit * float64(node.Tick/time.Millisecond)),
-		BorrowedTicks: uint32(g.floor.borrowed), UsedPercent: g.usedPercent(),
+		UsedPercent: g.usedPercent(),
 	}
 	for _, at := range g.pressedAt {
 		if g.now-at < newsTicks {

@@ -116,11 +116,12 @@ func TestTheStartOfAnOverloadLeavesASlowerSeatLittleBehind(t *testing.T) {
 	}
 }
 
-// The loan outlasts the race that then finds a faster variant.
-func TestASeatThatCannotDoTheRatingIsWaitedForAWhile(t *testing.T) {
+func TestASeatThatCannotDoTheRatingIsWaitedForIfNoneCanDoBetter(t *testing.T) {
 	c := newCell(1500)
 	c.thirdCapacity = 600
 	c.run(long, load(500))
+	c.run(node.Second, load(3000))
+	c.twoLag = true
 	c.run(3*node.Second, load(3000))
 	o := c.run(long+long/2, load(3000))
 	if o.longestLag >= behindTicks {
@@ -128,26 +129,41 @@ func TestASeatThatCannotDoTheRatingIsWaitedForAWhile(t *testing.T) {
 	}
 }
 
-// Nothing else shows that the third seat is not a liar.
-func TestAStarvedLeaderWaitsForASeatAtAnyLoad(t *testing.T) {
-	c := newCell(500)
-	c.thirdCapacity = 30
-	c.tickLength = 2 * node.Tick
-	c.run(long, load(10))
-	o := c.run(3*long, load(100))
-	expectShare(t, "the load", o.done["a"]/3, 30, 0.9, 1.05)
-	if o.longestLag >= behindTicks {
-		t.Errorf("it was %d ticks behind", o.longestLag)
+// One slow machine can have both. The seats' capacity and the load are for one of the leader's long ticks.
+func TestASlowLeaderAndASlowSeatCostNoRefusal(t *testing.T) {
+	for _, stretch := range []uint32{2, 5, 11} {
+		c := newCell(1500 * stretch)
+		c.thirdCapacity, c.tickLength = 70*stretch, time.Duration(stretch)*node.Tick
+		expectNoRefusals(t, c.run(long/node.Ticks(stretch), load(900*stretch)))
 	}
 }
 
-func TestRenewalsUseUpTheFloorOfAStarvedCell(t *testing.T) {
-	c := newCell(500)
-	c.thirdCapacity = 8
-	c.tickLength = 2 * node.Tick
+// A gateway gives up after 2 s by its own ticks, and the outcome is then unknown.
+func TestASlowLeaderRefusesByTheClock(t *testing.T) {
+	const tickLength = 11 * node.Tick
+	g := NewGate(ratedLoad)
+	now := time.Hour
+	g.Tick(Backlogs{}, Progress{Now: now})
+	// It has only just come, though the last tick was long ago.
+	now += time.Minute
+	admittedAt := now
+	g.Admit(&wire.Bundle{Count: 1, Cost: 1})
+	for len(g.Tick(Backlogs{}, Progress{Now: now})) == 0 {
+		now += tickLength
+	}
+	if waited := now - admittedAt; waited < MaxWait.Duration() || waited > MaxWait.Duration()+tickLength {
+		t.Errorf("it was refused after %v", waited)
+	}
+}
+
+func TestRenewalsCountAgainstThePaceOfAStarvedCell(t *testing.T) {
+	c := newCell(40)
+	c.thirdCapacity = 20
 	c.run(long, load(3))
-	o := c.run(3*long, load(100), offer{"renewals", 5, 0})
-	if o.longestLag >= behindTicks || o.refused["renewals"] > 0 || o.done["a"] == 0 {
+	offers := []offer{load(100), {"renewals", 10, 0}}
+	first := c.run(long, offers...)
+	o := c.run(3*long, offers...)
+	if o.longestLag >= behindTicks || first.refused["renewals"]+o.refused["renewals"] > 0 || o.done["a"] == 0 {
 		t.Errorf("it was %d ticks behind, with %v refused and %v done", o.longestLag, o.refused, o.done)
 	}
 }
@@ -227,6 +243,44 @@ func TestALiarCannotProlongTheRefusalsOfAnOverload(t *testing.T) {
 	c.run(node.Second, load(3000))
 	c.run(3*node.Second, load(1000))
 	expectNoRefusals(t, c.run(long, load(1000)))
+}
+
+func TestOneLaggardNeverHoldsAFullCellBelowItsRating(t *testing.T) {
+	for name, trail := range trailers {
+		c := newCell(5000)
+		c.run(long, load(1400))
+		trail(c)
+		for second := range 20 {
+			if done := c.run(node.Second, load(1400)).done["a"]; done < 980*uint32(node.Second) {
+				t.Errorf("when %s, second %d did %d", name, second, done)
+			}
+		}
+	}
+}
+
+func TestTheGateSaysWhichRuleHoldsWorkBack(t *testing.T) {
+	for rule, scene := range map[Rule]func(*cell) uint32{
+		NoRule:          func(c *cell) uint32 { c.slowestLag = trailing; return 900 },
+		BySeats:         func(*cell) uint32 { return 3000 },
+		ByCommits:       func(c *cell) uint32 { c.commitTicks = 2 * maxDelay; return 3000 },
+		ByRating:        func(c *cell) uint32 { c.slowestLag = trailing; return 3000 },
+		ByStandbys:      func(c *cell) uint32 { c.storeLag = trailStoreLag + 1; return 3000 },
+		ByShortfall:     func(c *cell) uint32 { c.capacity, c.thirdCapacity = 500, 300; return 900 },
+		ByOvertaxedSeat: func(c *cell) uint32 { c.thirdCapacity, c.twoLag = 600, true; return 900 },
+	} {
+		c := newCell(1500)
+		offered := load(scene(c))
+		c.run(long, offered)
+		var ticks node.Ticks
+		for range long {
+			if c.run(1, offered); c.gate.Rule() == rule {
+				ticks++
+			}
+		}
+		if ticks < long/2 {
+			t.Errorf("it said %q for %v of %v", rule, ticks.Duration(), long.Duration())
+		}
+	}
 }
 
 func TestALiarCannotHoldAFullCellBelowItsRatingForLong(t *testing.T) {

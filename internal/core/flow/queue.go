@@ -76,7 +76,6 @@ type Queue[Call any] struct {
 	Company
 	// budget is nil before the first view.
 	budget *wire.Budget
-	term   uint64
 	// part is the weight that may be in flight, and includes stretch.
 	part, stretch float64
 
@@ -467,10 +466,6 @@ func (q *Queue[Call]) expire(n *Name[Call], calls *fifo[waiting[Call]]) {
 // See takes the budget from a view.
 func (q *Queue[Call]) See(view *wire.View, self string) {
 	q.see(view, self, q.now)
-	if view.Term != q.term && q.budget.GetBorrowedTicks() > 0 {
-		q.news().BorrowedTicks = q.budget.BorrowedTicks
-	}
-	q.term = view.Term
 	switch {
 	case view.Budget == nil:
 		q.part = math.Inf(1)

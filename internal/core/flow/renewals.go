@@ -62,6 +62,6 @@ func (g *Gate) followRespite() {
 // AdmitsRenewals reports whether lease time may run: renewals and keepalives are
 // getting through, here and at every gateway, or those that are not have had their respite.
 func (g *Gate) AdmitsRenewals() bool {
-	delayed := !g.urgent.empty() && g.now-g.urgent.first().at > hurtTicks
+	delayed := g.urgent.waited(g.clock) >= hurtTicks
 	return !delayed && g.now >= g.owedUntil || g.now < g.respite.spellUntil
 }

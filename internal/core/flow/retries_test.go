@@ -102,10 +102,11 @@ func TestRetriesDoNotProlongTheRefusalsOfAnOverload(t *testing.T) {
 	}
 }
 
-func TestAnOverloadOfClientsThatRetryStillWaitsForASeatThatCannotDoTheRating(t *testing.T) {
+func TestAnOverloadOfClientsThatRetryStillWaitsForAnOvertaxedSeat(t *testing.T) {
 	c := newCell(1500)
 	c.retries, c.thirdCapacity = true, 600
 	c.run(long, load(500))
+	c.twoLag = true
 	c.run(long, load(1500))
 	if o := c.run(long, load(1500)); o.longestLag >= behindTicks {
 		t.Errorf("it was %d ticks behind", o.longestLag)

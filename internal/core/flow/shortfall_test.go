@@ -29,26 +29,6 @@ func TestALiarCannotKeepAShortfallAliveByTrailingInFits(t *testing.T) {
 	}
 }
 
-// Holding work back ends the lag, and with it the sign.
-func TestTwoVariantsThatLagAreBelievedForUnderTenSeconds(t *testing.T) {
-	c := newCell(1500)
-	c.thirdCapacity = 800
-	c.run(3*node.Second, load(900))
-	c.twoLag = true
-	c.run(1, load(900))
-	c.twoLag = false
-	c.run(2*node.Second, load(900))
-	for range 5 {
-		o := c.run(node.Second, load(900))
-		expectAbout(t, "done in a second", int(o.done["a"]), int(c.thirdCapacity)*int(node.Second))
-		if o.longestLag >= trailing {
-			t.Errorf("it was %d ticks behind", o.longestLag)
-		}
-	}
-	c.run(3*node.Second, load(900))
-	expectNoRefusals(t, c.run(long, load(900)))
-}
-
 // A lying holder need only trail until its cold challenger slips.
 func TestBeliefInAMomentOfTwoVariantsLagMustBeEarnedBack(t *testing.T) {
 	c := newCell(1500)

@@ -6,16 +6,22 @@ import (
 	"ledgerline/internal/core/node"
 )
 
-func TestASuccessorIsWaitedForWithinTheRatingButOnlyOnTheLoan(t *testing.T) {
+// The load is a twelfth of the rating, so no fixed part of that would help.
+func TestASuccessorIsWaitedForAtItsOwnPaceAtAnyLoad(t *testing.T) {
 	c := newCell(1500)
-	offers := []offer{load(850), {"modest", 20, 1}, {"renewals", 20, 1}}
+	offers := []offer{load(76), {"modest", 4, 1}, {"renewals", 4, 1}}
 	c.run(long, offers...)
-	c.slowestLag, c.successorTrails = trailing, true
+	c.thirdCapacity = 42
+	c.run(node.Second, offers...)
+	c.successorTrails = true
+	first := c.run(3*node.Second, offers...)
 	o := c.run(long, offers...)
-	expectShare(t, "at first the load, of its rating,", o.done["a"]+o.done["modest"], 1000, 0.25, 0.5)
-	delete(o.refused, "a")
-	expectNoRefusals(t, o)
-	c.run(long, offers...)
+	expectShare(t, "the load", o.done["a"]+o.done["modest"]+o.done["renewals"], c.thirdCapacity, 0.9, 1.05)
+	if o.longestLag >= behindTicks || first.refused["modest"]+first.refused["renewals"]+o.refused["modest"]+o.refused["renewals"] > 0 {
+		t.Errorf("it was %d ticks behind, with %v refused at first, and %v later", o.longestLag, first.refused, o.refused)
+	}
+	c.thirdCapacity = 100
+	c.run(node.Second, offers...)
 	expectNoRefusals(t, c.run(long, offers...))
 }
 

@@ -30,9 +30,9 @@ func (u *usage) tick(w *window, now time.Duration, least float64) {
 	}
 }
 
-// followUsage believes a capacity below the rating only on two variants' evidence, so that no liar's loan sets it.
+// followUsage believes a capacity below the rating only on two variants' evidence, so that no liar sets it.
 func (g *Gate) followUsage() {
-	least := g.floor.rated()
+	least := g.brake.rated()
 	if g.Starved() {
 		least = 0
 	}
@@ -44,5 +44,5 @@ func (g *Gate) usedPercent() uint32 {
 	if g.window.limited.length > provenTicks {
 		return 100
 	}
-	return uint32(min(100*g.usage.pace/cmp.Or(g.usage.capacity, g.floor.rated()), 100))
+	return uint32(min(100*g.usage.pace/cmp.Or(g.usage.capacity, g.brake.rated()), 100))
 }

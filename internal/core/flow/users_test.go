@@ -113,16 +113,14 @@ func TestAFloodOfKeepalivesGetsNoMoreThanTheRatingWhileAHolderLags(t *testing.T)
 	}
 }
 
-// No liar can starve a leader, and the rating is then no measure of what the seats can do.
+// The rating is then no measure of what the seats can do.
 func TestAStarvedCellHoldsAFloodOfKeepalivesDown(t *testing.T) {
-	c := newCell(8 * ratedCalls)
-	c.tickLength = 2 * node.Tick
-	c.slowestLag = 4 * node.Tenth
+	c := newCell(ratedCalls / 2)
+	c.thirdCapacity = ratedCalls / 4
 	c.users = func() { c.flood(19, keepAlive, 1200) }
-	c.run(node.Second)
-	const secondByTheClock = node.Second / 2
-	if done := c.run(secondByTheClock).done["flood"]; done > ratedLoad/64 {
-		t.Errorf("%d a second were done by a cell that cannot do its rating of %d", done, ratedLoad)
+	c.run(3 * node.Second)
+	if o := c.run(3 * node.Second); o.longestLag >= behindTicks {
+		t.Errorf("the third seat was %d ticks behind, with %v done", o.longestLag, o.done)
 	}
 }
 

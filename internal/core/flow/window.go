@@ -62,7 +62,7 @@ type window struct {
 	// lately is the mean weight done in a tick.
 	lately float64
 
-	// full counts the ticks since work began to wait for the window, and limited those for the window or the floor.
+	// full counts the ticks since work began to wait for the window, and limited those for the window or the brake.
 	full, limited spell
 
 	plateau plateau
@@ -143,7 +143,7 @@ func (w *window) probing() bool { return w.stage != noProbe }
 // isLimiting reports whether work is waiting at the leader.
 func (w *window) isLimiting() bool { return w.limited.length > 0 }
 
-// tick takes in the weight done so far. It is told whether that is all there is, and whether work waits for the window or for the floor.
+// tick takes in the weight done so far. It is told whether that is all there is, and whether work waits for the window or for the brake.
 func (w *window) tick(progress Progress, done float64, idle, full, braked bool) {
 	w.now++
 	if w.probing() {

@@ -46,6 +46,7 @@ type leader struct {
 	orders  []unanswered
 	judge   *judge.Judge
 	gate    *flow.Gate
+	brakes  brakeTally
 	gauge   *bulk.Gauge
 	check   *logcheck.Check
 	dating  dating

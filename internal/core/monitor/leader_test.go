@@ -74,7 +74,7 @@ func TestOneSeatCannotThrottleTheRatedLoad(t *testing.T) {
 		"one dawdles at the rated load": {1, ratedLoad, false},
 		"two dawdle at the rated load":  {2, ratedLoad, true},
 		"none dawdles far above it":     {0, 10 * ratedLoad, false},
-		"one dawdles far above it":      {1, 10 * ratedLoad, true},
+		"one dawdles far above it":      {1, 50 * ratedLoad, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCell(t)

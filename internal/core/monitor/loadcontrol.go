@@ -60,8 +60,9 @@ func (l *leader) logIsFull() bool {
 
 // backlogs is what the gate goes by.
 func (l *leader) backlogs() flow.Backlogs {
-	second, slowest := l.readsOwed()
-	return flow.Backlogs{Second: l.judge.Unsettled().Cost + second, Slowest: l.judge.Slowest().Cost + slowest}
+	third := l.judge.Third()
+	second, slowest := l.readsOwed(third.Voted)
+	return flow.Backlogs{Second: l.judge.Unsettled().Cost + second, Slowest: third.Backlog.Cost + slowest}
 }
 
 func (l *leader) hearDemand(gateway string, demand *wire.Demand) {
@@ -71,12 +72,13 @@ func (l *leader) hearDemand(gateway string, demand *wire.Demand) {
 }
 
 func (l *leader) tickGate() {
+	holders, standbys := l.judge.StoreLags()
 	progress := flow.Progress{
-		Proposed: l.nextRound() - 1, Committed: l.state.Round, Settled: l.judge.Settled(), SuccessorTrails: l.judge.SuccessorTrails(),
-		OldestOmission: l.judge.OldestOmission(), Shorthanded: l.judge.Shorthanded(), TwoLag: l.judge.TwoLag(), Now: l.env.Now(),
+		Proposed: l.nextRound() - 1, Committed: l.state.Round, Settled: l.judge.Settled(),
+		SecondStore: holders.Checkpoints, Standbys: standbys.Checkpoints,
+		OldestOmission: l.judge.Third().Omission, Shorthanded: l.judge.Shorthanded(), Overtaxed: l.judge.Overtaxed(), Now: l.env.Now(),
 	}
 	l.control.Certifier.MeasureLog(l.past.size())
-	progress.SecondStore, progress.SlowestStore = l.judge.StoreLags()
 	// What waits for want of a majority must not be called an overload, which clients hardly retry.
 	if l.lacksMajority() || l.replica.isolation() >= silenceTicks {
 		l.refuse(wire.Refusal_NO_MAJORITY, l.drain())
@@ -87,4 +89,5 @@ func (l *leader) tickGate() {
 	}
 	l.refuse(reason, l.gate.Tick(l.backlogs(), progress))
 	l.roundDue = l.roundDue || l.gate.WantsRound()
+	l.noteBrake()
 }

@@ -137,15 +137,10 @@ func (p *placements) costFrom(number uint64) uint64 {
 	return p.cost - rest[0].costBefore
 }
 
-// readsOwed returns the cost of the reads that the second-fastest holder has yet to do, and the slowest that is awaited.
-func (l *leader) readsOwed() (second, slowest uint64) {
+// readsOwed returns the cost of the reads that the second-fastest holder has yet to do, and an executor that has voted up to a round.
+func (l *leader) readsOwed(voted uint64) (second, slowest uint64) {
 	p := &l.placed
-	trailing := l.judge.Settled()
-	for place := range l.state.Seats {
-		if l.judge.Awaits(place) {
-			trailing = min(trailing, l.judge.Voted(place))
-		}
-	}
+	trailing := min(l.judge.Settled(), voted)
 	return p.owed, p.owed + p.costFrom(p.firstAfter(trailing)) - p.costFrom(p.firstAfter(l.judge.Settled()))
 }
 

@@ -118,6 +118,7 @@ func (l *leader) describePace(view *wire.View) {
 	view.RatedLoad = uint32(l.cell.RatedLoad)
 	view.DistanceMs = uint32(l.fitness.Distance().Majority.Duration().Milliseconds())
 	view.Budget = l.gate.Budget()
+	view.Budget.Brake, view.Budget.BrakeNode = string(l.brakes.told.rule), l.brakes.told.node
 	view.Crowded = l.gauge.Crowded()
 	view.Callers = l.callers
 	l.callers = nil

@@ -1636,10 +1636,8 @@ type Demand struct {
 	Hurt bool `protobuf:"varint,4,opt,name=hurt,proto3" json:"hurt,omitempty"`
 	// A name that asked for little has had a renewal or a keepalive refused.
 	RefusesRenewals bool `protobuf:"varint,5,opt,name=refuses_renewals,json=refusesRenewals,proto3" json:"refuses_renewals,omitempty"`
-	// As in the last budget of the leader before this one.
-	BorrowedTicks uint32 `protobuf:"varint,6,opt,name=borrowed_ticks,json=borrowedTicks,proto3" json:"borrowed_ticks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Demand) Reset() {
@@ -1707,13 +1705,6 @@ func (x *Demand) GetRefusesRenewals() bool {
 	return false
 }
 
-func (x *Demand) GetBorrowedTicks() uint32 {
-	if x != nil {
-		return x.BorrowedTicks
-	}
-	return 0
-}
-
 // Budget is what the gateways may have in flight together (package flow).
 type Budget struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1725,10 +1716,13 @@ type Budget struct {
 	Full bool `protobuf:"varint,3,opt,name=full,proto3" json:"full,omitempty"`
 	// How long a commit has lately taken.
 	CommitMs uint32 `protobuf:"varint,4,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
-	// How much of the loan is used, on which an executor that trails can hold the cell below its rating.
-	BorrowedTicks uint32 `protobuf:"varint,5,opt,name=borrowed_ticks,json=borrowedTicks,proto3" json:"borrowed_ticks,omitempty"`
 	// How much of the cell's capacity is in use.
-	UsedPercent   uint32 `protobuf:"varint,6,opt,name=used_percent,json=usedPercent,proto3" json:"used_percent,omitempty"`
+	UsedPercent uint32 `protobuf:"varint,6,opt,name=used_percent,json=usedPercent,proto3" json:"used_percent,omitempty"`
+	// The rule that has lately held work back, if any has (flow.Rule), and the node for which it did.
+	Brake     string `protobuf:"bytes,7,opt,name=brake,proto3" json:"brake,omitempty"`
+	BrakeNode string `protobuf:"bytes,8,opt,name=brake_node,json=brakeNode,proto3" json:"brake_node,omitempty"`
+	// How long the seats have lately taken to answer for reasons other than their work.
+	DelayMs       uint32 `protobuf:"varint,9,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1791,16 +1785,30 @@ func (x *Budget) GetCommitMs() uint32 {
 	return 0
 }
 
-func (x *Budget) GetBorrowedTicks() uint32 {
+func (x *Budget) GetUsedPercent() uint32 {
 	if x != nil {
-		return x.BorrowedTicks
+		return x.UsedPercent
 	}
 	return 0
 }
 
-func (x *Budget) GetUsedPercent() uint32 {
+func (x *Budget) GetBrake() string {
 	if x != nil {
-		return x.UsedPercent
+		return x.Brake
+	}
+	return ""
+}
+
+func (x *Budget) GetBrakeNode() string {
+	if x != nil {
+		return x.BrakeNode
+	}
+	return ""
+}
+
+func (x *Budget) GetDelayMs() uint32 {
+	if x != nil {
+		return x.DelayMs
 	}
 	return 0
 }
@@ -9243,21 +9251,23 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x06bundle\x18\x01 \x01(\x04R\x06bundle\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1f\n" +
 	"\vafter_round\x18\x03 \x01(\x04R\n" +
-	"afterRound\"\xb6\x01\n" +
+	"afterRound\"\x95\x01\n" +
 	"\x06Demand\x12\x14\n" +
 	"\x05calls\x18\x01 \x01(\x12R\x05calls\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x12R\x06weight\x12\x18\n" +
 	"\apressed\x18\x03 \x01(\bR\apressed\x12\x12\n" +
 	"\x04hurt\x18\x04 \x01(\bR\x04hurt\x12)\n" +
-	"\x10refuses_renewals\x18\x05 \x01(\bR\x0frefusesRenewals\x12%\n" +
-	"\x0eborrowed_ticks\x18\x06 \x01(\rR\rborrowedTicks\"\xb5\x01\n" +
+	"\x10refuses_renewals\x18\x05 \x01(\bR\x0frefusesRenewalsJ\x04\b\x06\x10\a\"\xe4\x01\n" +
 	"\x06Budget\x12\x16\n" +
 	"\x06window\x18\x01 \x01(\rR\x06window\x12\x18\n" +
 	"\apressed\x18\x02 \x01(\rR\apressed\x12\x12\n" +
 	"\x04full\x18\x03 \x01(\bR\x04full\x12\x1b\n" +
-	"\tcommit_ms\x18\x04 \x01(\rR\bcommitMs\x12%\n" +
-	"\x0eborrowed_ticks\x18\x05 \x01(\rR\rborrowedTicks\x12!\n" +
-	"\fused_percent\x18\x06 \x01(\rR\vusedPercent\"9\n" +
+	"\tcommit_ms\x18\x04 \x01(\rR\bcommitMs\x12!\n" +
+	"\fused_percent\x18\x06 \x01(\rR\vusedPercent\x12\x14\n" +
+	"\x05brake\x18\a \x01(\tR\x05brake\x12\x1d\n" +
+	"\n" +
+	"brake_node\x18\b \x01(\tR\tbrakeNode\x12\x19\n" +
+	"\bdelay_ms\x18\t \x01(\rR\adelayMsJ\x04\b\x05\x10\x06\"9\n" +
 	"\aCallers\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\x06R\x05names\"B\n" +

@@ -54,6 +54,9 @@ func writeTraffic(page metric.Page, t *voter.Traffic) {
 func writeCell(page metric.Page, v *wire.View) {
 	page.Gauge("ledgerline_cell_voting_seats", "Seats whose votes on fresh rounds are arriving and matching.", float64(v.Voting))
 	page.Gauge("ledgerline_cell_load_ratio", "How much of the cell's capacity is in use.", float64(v.Budget.GetUsedPercent())/100)
+	braked := min(len(v.Budget.GetBrake()), 1)
+	page.Gauge("ledgerline_cell_braked", "Whether work is being held back, by which rule, and for which node.", float64(braked),
+		"rule", v.Budget.GetBrake(), "cause", v.Budget.GetBrakeNode())
 	page.Gauge("ledgerline_cell_alarms", "Alarms that the monitor has raised.", float64(len(v.Alarms)))
 	page.Flag("ledgerline_cell_quarantine", "Whether a variant is quarantined.", v.Quarantined != "")
 	page.Flag("ledgerline_cell_trusting_one_copy", "Whether an operator has named a copy to trust alone.", v.Trusted != "")

@@ -141,8 +141,8 @@ func TestARearguardStaysAStandbyAndIsNoBacklog(t *testing.T) {
 	c := cellOf(t, "a1 b1 c1 a2 b2", "c1: become mute")
 	for range 45 {
 		c.run(node.Tenth)
-		_, slowest := c.judge.StoreLags()
-		if slowest > 1 || c.control.View().Member("a2").Role != wire.Member_STANDBY {
+		_, standbys := c.judge.StoreLags()
+		if slowest := standbys.Checkpoints; slowest > 1 || c.control.View().Member("a2").Role != wire.Member_STANDBY {
 			t.Fatalf("the slowest store lags by %d: %v", slowest, c.control.View().Member("a2"))
 		}
 	}

@@ -8,22 +8,6 @@ import (
 	"ledgerline/internal/core/wire"
 )
 
-func TestOnlyAnotherVariantsSuccessorIsWaitedForAndNotForLong(t *testing.T) {
-	for successor, want := range map[string]bool{"d1": true, "c2": false} {
-		c := loadedCell("a1", "b1", "c1", successor)
-		c.setSpeed(fullLoad/2, successor)
-		c.obey(t, "c1: crash", "round")
-		waited := false
-		for range 15 * node.Second {
-			c.runAt(fullLoad, 1)
-			waited = waited || c.judge.SuccessorTrails()
-		}
-		if waited != want || c.judge.SuccessorTrails() {
-			t.Errorf("%s was waited for: %v, and still is: %v", successor, waited, c.judge.SuccessorTrails())
-		}
-	}
-}
-
 func TestAnUndisputedReplayWaitsASecondForTheSuccessorOnlyInABusyCell(t *testing.T) {
 	for _, busy := range []bool{true, false} {
 		c := cellOf(t, fourVariants, "run 2s", "c1: become hung", "run 300ms")

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 
 	"ledgerline/internal/core/node"
@@ -43,25 +44,18 @@ func (j *Judge) Settled() uint64 { return j.votes.served.number }
 // Unsettled is the backlog of the second-fastest holder that tells the truth.
 func (j *Judge) Unsettled() Backlog { return j.votes.backlogAfter(j.Settled(), j.now) }
 
-// Slowest is the backlog of the slowest executor that is awaited.
-func (j *Judge) Slowest() Backlog {
-	slowest := j.state.Round
-	for place, t := range j.tenures {
-		if j.Awaits(place) {
-			slowest = min(slowest, t.voted)
+// SecondFastest names the holder that the unsettled rounds wait for, if any does.
+func (j *Judge) SecondFastest() string {
+	var second *tenure
+	for _, t := range j.holders() {
+		if t != nil && t.voted <= j.Settled() && (second == nil || t.voted > second.voted) {
+			second = t
 		}
 	}
-	return j.votes.backlogAfter(slowest, j.now)
-}
-
-// OldestOmission is the longest that any of those has been owing anything, up to about BehindTicks.
-func (j *Judge) OldestOmission() (age node.Ticks) {
-	for place, t := range j.tenures {
-		if j.Awaits(place) {
-			age = max(age, t.omissionAge)
-		}
+	if second == nil {
+		return ""
 	}
-	return age
+	return second.Executor
 }
 
 // Shorthanded reports whether a seat is vacant, or its holder has sent nothing for half of BehindTicks. One that is merely slow still sends its status.
@@ -90,54 +84,65 @@ func (j *Judge) slowestVote(tenures []*tenure) uint64 {
 	return slowest
 }
 
-// StoreLags returns how many checkpoints the second-fastest holder's store is
-// behind, and the slowest store of all that are not rebuilding, or on their way back.
-func (j *Judge) StoreLags() (second, slowest uint64) {
-	var lags []uint64
+// StoreLag is how many checkpoints an executor's store has yet to apply.
+type StoreLag struct {
+	Executor    string
+	Checkpoints uint64
+}
+
+// StoreLags returns that of the second-fastest holder, and that of the standbys: the best of the second-best variant.
+// Neither is the slowest of its kind, which may be a liar's, on a slow machine, or just opened.
+func (j *Judge) StoreLags() (holders, standbys StoreLag) {
+	var held, spare []StoreLag
 	for _, member := range j.cell.Executors {
-		status := j.census.Of(member.ID).Status
-		if !j.census.Hears(member.ID) || status.Phase != wire.Status_WHOLE {
-			continue
-		}
-		due := j.dueAt(member.ID)
-		lag := due - min(status.Applied, due)
-		if !j.returning[member.ID] {
-			slowest = max(slowest, lag)
-		}
-		if j.state.Holds(member.ID) {
-			lags = append(lags, lag)
+		lag, known := j.storeLag(member.ID)
+		same := slices.IndexFunc(spare, func(other StoreLag) bool { return j.VariantOf(other.Executor) == member.Variant })
+		switch {
+		case !known:
+		case j.state.Holds(member.ID):
+			held = append(held, lag)
+		case same < 0:
+			spare = append(spare, lag)
+		case lag.Checkpoints < spare[same].Checkpoints:
+			spare[same] = lag
 		}
 	}
-	slices.Sort(lags)
-	if len(lags) >= 2 {
-		second = lags[len(lags)-2] // of two, the slower may be the liar
-	}
-	return second, slowest
+	return secondBest(held), secondBest(spare)
 }
 
-// dueAt returns the newest checkpoint that an executor could have applied.
-func (j *Judge) dueAt(executor string) uint64 {
-	checkpoint, held := j.HeldAt(executor)
-	if held {
-		return checkpoint
+// secondBest is the best of two, since the other may be the liar's.
+func secondBest(lags []StoreLag) StoreLag {
+	if len(lags) < 2 {
+		return StoreLag{}
 	}
-	return j.state.Certified
+	slices.SortStableFunc(lags, func(a, b StoreLag) int { return cmp.Compare(a.Checkpoints, b.Checkpoints) })
+	return lags[min(1, len(lags)-2)]
 }
 
-// AwaitsStore reports whether the cell is holding work back for a store that is half way out of the pool.
+func (j *Judge) storeLag(executor string) (lag StoreLag, known bool) {
+	status := j.census.Of(executor).Status
+	if !j.census.Hears(executor) || status.Phase != wire.Status_WHOLE {
+		return lag, false
+	}
+	due, held := j.HeldAt(executor)
+	if !held {
+		due = j.state.Certified
+	}
+	return StoreLag{executor, due - min(status.Applied, due)}, true
+}
+
+// AwaitsStore reports whether checkpoints should be far apart, to keep a store in the pool that is half way out of it.
 func (j *Judge) AwaitsStore() bool { return j.awaitsStore }
 
-// noteReturning marks the executors that left the pool while away, or are held far back, until they are well within it again.
-// Such a store's lag says nothing about the load.
-func (j *Judge) noteReturning() {
-	for _, member := range j.cell.Executors {
-		applied := j.census.Of(member.ID).Status.GetApplied()
-		switch {
-		case !j.census.Hears(member.ID) && applied+CurrentCheckpoints < j.state.Certified,
-			j.dueAt(member.ID)+CurrentCheckpoints/2 < j.state.Certified:
-			j.returning[member.ID] = true
-		case applied+CurrentCheckpoints/2 >= j.state.Certified:
-			delete(j.returning, member.ID)
-		}
+// storesNeedTime goes by a single store only in a starved cell. That refuses no request.
+func (j *Judge) storesNeedTime(strain Strain) bool {
+	trails := func(lag StoreLag) bool { return lag.Checkpoints > CurrentCheckpoints/2 }
+	if strain.Starved {
+		return slices.ContainsFunc(j.cell.Executors, func(m node.Member) bool {
+			lag, _ := j.storeLag(m.ID)
+			return trails(lag)
+		})
 	}
+	_, standbys := j.StoreLags()
+	return strain.Waits && trails(standbys)
 }

@@ -27,12 +27,11 @@ type Judge struct {
 	votes       votes
 	early       []earlyReport
 	successions [wire.SeatCount]succession
-	// returning are the executors that have not caught up since they were last out of hearing, or held back.
-	returning map[string]bool
-	// awaitsStore is set while a full cell waits for a store.
+	waits       [wire.SeatCount]wait
+	// awaitsStore is set while checkpoints should be far apart for a store's sake.
 	awaitsStore bool
-	// busy and full are Busy and Waits of the last tick's Strain.
-	busy, full bool
+	// busy is Busy of the last tick's Strain.
+	busy bool
 	// complainedUntil is how far into the future each node has spent its right to complain.
 	complainedUntil map[string]node.Ticks
 	// accusations holds the first against each executor, until another variant seconds it.
@@ -53,7 +52,7 @@ type Judge struct {
 func New(cell *node.Cell, s *state.State, heard *census.Census) *Judge {
 	j := &Judge{
 		cell: cell, state: s, census: heard, votes: newVotes(s.Round),
-		complainedUntil: map[string]node.Ticks{}, accusations: map[string]accusation{}, returning: map[string]bool{},
+		complainedUntil: map[string]node.Ticks{}, accusations: map[string]accusation{},
 	}
 	j.followPlaces()
 	return j
@@ -75,13 +74,11 @@ func (j *Judge) Committed(round *wire.Round) {
 // Tick advances the judge's time, and with it every omission.
 func (j *Judge) Tick(owed Obligations, strain Strain) {
 	j.now++
-	j.busy, j.full = strain.Busy, strain.Waits
+	j.busy = strain.Busy
 	j.votes.fallDue(j.slowestVote(j.holders()), j.now)
 	j.votes.prune(j.slowestVote(j.tenures))
 	j.findEarly()
-	j.noteReturning()
-	_, slowestStore := j.StoreLags()
-	j.awaitsStore = strain.Waits && slowestStore > CurrentCheckpoints/2
+	j.awaitsStore = j.storesNeedTime(strain)
 	for _, t := range j.tenures {
 		if t != nil {
 			j.reckon(t, owed)
@@ -91,7 +88,7 @@ func (j *Judge) Tick(owed Obligations, strain Strain) {
 		}
 	}
 	j.noteTwoLag()
-	j.followSuccessions()
+	j.followWaits()
 }
 
 // Now is the number of ticks so far.

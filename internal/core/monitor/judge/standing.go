@@ -96,6 +96,7 @@ func (s Standing) Slow() bool { return s.Owes == obligationNames[0] && !s.Hung()
 type tenure struct {
 	*wire.Seat
 	Standing
+	stride stride
 	// voted is the last round that it has voted on, and matched the last on which another variant agreed.
 	voted, matched uint64
 	matchedAt      node.Ticks
