@@ -5,7 +5,7 @@ import "ledgerline/internal/core/node"
 const (
 	// Each sign of a shortfall is believed for a second more than it has lasted, up to mostShortfall.
 	mostShortfall = 8 * node.Second
-	onsetTicks = 3 * node.Second
+	onsetTicks    = 3 * node.Second
 	// Seats that do under 1/stallFactor of what they lately did may only be stalling, and have a second to recover.
 	stallFactor = 1.2
 	// Seats that do nearly the rating may be working off a fault, and their clients would rather wait than be refused.

@@ -94,10 +94,8 @@ func (j *Judge) contenders(seat int) (contenders []*tenure) {
 }
 
 func (j *Judge) isAvoidable(seat int, machine string) bool {
-	return j.slowMachine(machine) && j.hasCopyElsewhere(seat, machine)
+	return j.SlowMachine(machine) && j.hasCopyElsewhere(seat, machine)
 }
-
-func (j *Judge) slowMachine(string) bool { return false }
 
 // hasCopyElsewhere reports whether an executor on another machine could take a seat.
 func (j *Judge) hasCopyElsewhere(seat int, machine string) bool {

@@ -32,6 +32,8 @@ type Judge struct {
 	awaitsStore bool
 	// busy is Busy of the last tick's Strain.
 	busy bool
+	// slowMachines is nil until they have been asked for in this tick.
+	slowMachines []string
 	// complainedUntil is how far into the future each node has spent its right to complain.
 	complainedUntil map[string]node.Ticks
 	// accusations holds the first against each executor, until another variant seconds it.
@@ -75,6 +77,7 @@ func (j *Judge) Committed(round *wire.Round) {
 func (j *Judge) Tick(owed Obligations, strain Strain) {
 	j.now++
 	j.busy = strain.Busy
+	j.slowMachines = nil
 	j.votes.fallDue(j.slowestVote(j.holders()), j.now)
 	j.votes.prune(j.slowestVote(j.tenures))
 	j.findEarly()
