@@ -70,7 +70,8 @@ type Cell struct {
 	faultLog *os.File // nil if the cell is somebody else's
 
 	// hardware is held to change a disk or to switch a machine, and is taken before mu.
-	hardware sync.Mutex
+	// Each stop of a Slow holds it for reading, so that it continues no process in such a change.
+	hardware sync.RWMutex
 
 	ctx        context.Context // ends with Stop
 	cancel     context.CancelFunc

@@ -26,6 +26,8 @@ const (
 	WrongPrograms fault.Kind = "wrong_programs"
 	// Starve confines the warden and the nodes of a machine to one core.
 	Starve = workload.Starve
+	// Slow lets a node, or all the processes of a machine, run for only a Share of the time, a Span at a time.
+	Slow = workload.Slow
 	// Lie is every lie at once.
 	Lie = workload.Lie
 	// RollBack copies the node's folder, and when its duration is over restarts
@@ -187,7 +189,7 @@ func (f Fault) interrupts() bool {
 func (f Fault) outlivesProcess() bool {
 	switch f.Kind {
 	case Partition, fault.Mute, fault.Deaf, fault.Dawdle, fault.ClockStep, fault.ClockRate,
-		fault.FullDisk, fault.FailSyncs, fault.SlowSyncs, fault.HungDisk, fault.StallResync, fault.StallOpen, RollBack:
+		fault.FullDisk, fault.FailSyncs, fault.SlowSyncs, fault.HungDisk, fault.StallResync, fault.StallOpen, RollBack, Slow:
 		return true
 	}
 	return f.Node == "" || f.Kind == Kill && f.For > 0

@@ -212,6 +212,9 @@ func (c *Cell) strike(in *Incident) error {
 		c.tookEffect(in)
 		halt(in.Victim.PID, false)
 		return nil
+	case Slow:
+		c.slowDown(in)
+		return nil
 	case WipeDisk:
 		return c.restartAfter(in, in.Victim.PID, func() error { return c.wipe(in.Victim.Dir) })
 	case Scribble:

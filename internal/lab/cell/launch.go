@@ -147,9 +147,11 @@ func (l *launcher) family() []int {
 
 // owns guards against a stale status, whose process number may since have gone
 // to a stranger. Its caller holds c.mu.
-func (c *Cell) owns(pid int) bool {
+func (c *Cell) owns(pid int) bool { return runsOn(pid, c.machines) }
+
+func runsOn(pid int, machines []*machine) bool {
 	for alive := true; alive && pid > 1; pid, alive = parentOf(pid) {
-		if slices.ContainsFunc(c.machines, func(m *machine) bool { return m.warden.process.Pid == pid }) {
+		if slices.ContainsFunc(machines, func(m *machine) bool { return m.warden.process.Pid == pid }) {
 			return true
 		}
 	}

@@ -181,6 +181,7 @@ func (c *Cell) machinesOf(f Fault) []*machine {
 
 // residents returns the first cell's nodes on the machines that a fault strikes
 // as a whole. It goes by the layout, since a cell without a leader has no status.
+// For a Slow it has those of the other cells too, named as their ejections are.
 func (c *Cell) residents(f Fault) (nodes []Node, err error) {
 	if f.Target != EveryMachine && c.machine(f.Machine) == nil && !c.elsewhere(f.Machine) {
 		return nil, fmt.Errorf("there is no machine %q", f.Machine)
@@ -189,9 +190,17 @@ func (c *Cell) residents(f Fault) (nodes []Node, err error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, n := range layout.Cells[0].Nodes {
-		if f.Target == EveryMachine || n.Machine == f.Machine {
-			nodes = append(nodes, Node{ID: n.ID, Kind: string(n.Kind), Variant: n.Variant, Machine: n.Machine})
+	add := func(prefix string, of cluster.Cell) {
+		for _, n := range of.Nodes {
+			if f.Target == EveryMachine || n.Machine == f.Machine {
+				nodes = append(nodes, Node{ID: prefix + n.ID, Kind: string(n.Kind), Variant: n.Variant, Machine: n.Machine})
+			}
+		}
+	}
+	add("", layout.Cells[0])
+	if f.Kind == Slow {
+		for _, other := range layout.Cells[1:] {
+			add(other.Name+"/", other)
 		}
 	}
 	return nodes, nil
@@ -215,6 +224,9 @@ func (c *Cell) strikeMachines(in *Incident) error {
 	case Starve:
 		c.tookEffect(in)
 		return c.starve(c.machinesOf(in.Fault), true)
+	case Slow:
+		c.slowDown(in)
+		return nil
 	case WrongPrograms:
 		c.tookEffect(in)
 		return nil

@@ -19,7 +19,7 @@ type Fault struct {
 	Scope  Scope      `json:"scope,omitempty"`
 	// Peers, if set, confines a fault of links to those with one kind of node.
 	Peers node.Kind `json:"peers,omitempty"`
-	// While and Share are as in fault.Setting.
+	// While and Share are as in fault.Setting. The Share of a Slow is the part of its speed that is left.
 	While fault.Post `json:"while,omitempty"`
 	Share float64    `json:"share,omitempty"`
 	// ForMillis is how long it lasts; 0 is for good.
@@ -35,6 +35,9 @@ func (f Fault) For() time.Duration { return time.Duration(f.ForMillis) * time.Mi
 
 // By is f's span.
 func (f Fault) By() time.Duration { return time.Duration(f.ByMillis) * time.Millisecond }
+
+// leastSpeed is the least share of a Slow. Less would be a pause.
+const leastSpeed = 0.001
 
 // minEvery bounds the number of a fault's repetitions.
 const minEvery Seconds = 1
@@ -60,6 +63,7 @@ const (
 	WipeDisk  fault.Kind = "wipe_disk"
 	PowerLoss fault.Kind = "power_loss"
 	Starve    fault.Kind = "starve"
+	Slow      fault.Kind = "slow"
 	Lie       fault.Kind = "lie"
 )
 
@@ -104,6 +108,7 @@ var kinds = map[fault.Kind]traits{
 	fault.Mute:     {},
 	fault.Deaf:     {},
 
+	Slow:            {needsSpan: true},
 	fault.Dawdle:    {needsSpan: true},
 	fault.SlowSyncs: {needsSpan: true},
 
@@ -135,7 +140,7 @@ var (
 	executorTargets = []Target{Active, Standby, EveryExecutor}
 	otherTargets    = []Target{MonitorLeader, MonitorFollower, Gateway, EveryMachine}
 	// outsideKinds need one process, or one machine, to be done to.
-	outsideKinds = []fault.Kind{Kill, Pause, Partition, WipeDisk, PowerLoss, Starve}
+	outsideKinds = []fault.Kind{Kill, Pause, Partition, WipeDisk, PowerLoss, Starve, Slow}
 )
 
 // check takes the target that f's own stands for, which differs if that is Same.
@@ -171,6 +176,8 @@ func (f Fault) check(target Target) error {
 		return fmt.Errorf("faults: %s takes no by_ms", f.Kind)
 	case !isShare(f.Share):
 		return errors.New("faults: share must lie between 0 and 1")
+	case f.Kind == Slow && (f.Share < leastSpeed || f.Share == 1):
+		return fmt.Errorf("faults: %s needs a share of at least %g, and under 1", f.Kind, leastSpeed)
 	case f.Every != 0 && f.Every < minEvery:
 		return fmt.Errorf("faults: every_s must be 0, or at least %g", minEvery)
 	}

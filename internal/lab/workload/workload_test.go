@@ -45,6 +45,8 @@ func TestMistakesAreNamed(t *testing.T) {
 		{`"kill"`, `"kill", "scope": "variant"`, "one node"},
 		{`"lie"`, `"mute", "peers": "clients"`, "clients"},
 		{`"lie"`, `"lie", "while": "asleep"`, "asleep"},
+		{`"lie"`, `"slow", "by_ms": 2`, "needs a share"},
+		{`"lie"`, `"slow", "share": 0.3`, "by_ms"},
 		{`[3, 8]`, `[3, 8, 9]`, "not a range"},
 		{`[3, 8]`, `[8, 3]`, "depth"},
 		{`0.96`, `96`, "abandon_share"},
