@@ -44,6 +44,8 @@ type process struct {
 	pauses   int
 	parked   []func()
 	flushing bool
+	// missed counts the ticks that have fallen in pauses since the last.
+	missed node.Ticks
 	// flushAt is when the timer that its actor asked for fires.
 	flushAt time.Duration
 	loop
@@ -91,8 +93,7 @@ func (p *process) tickEvery(period time.Duration) {
 	handle := p.actor.Tick
 	tick = func() {
 		if p.w.hasCosts() {
-			p.ticksDue++
-			p.handle(func() {})
+			p.gatherTick()
 		} else if p.pauses == 0 {
 			p.handle(handle)
 		}

@@ -67,8 +67,9 @@ type loop struct {
 	called bool
 	// spent is the work of the current burst, and freeAt is when that of the last is done.
 	spent, freeAt time.Duration
-	// ticksDue have come since the last that was given, and missed were left out before that one.
-	ticksDue, missed node.Ticks
+	// ticksDue have come since the last that was given, the first of them at dueAt. The latest that was given came so late.
+	ticksDue    node.Ticks
+	dueAt, late time.Duration
 }
 
 func (p *process) gather(run func()) {
@@ -77,6 +78,13 @@ func (p *process) gather(run func()) {
 		p.called = true
 		p.burst()
 	}
+}
+
+func (p *process) gatherTick() {
+	if p.ticksDue++; p.ticksDue == 1 {
+		p.dueAt = p.w.now
+	}
+	p.handle(func() {})
 }
 
 func (p *process) burst() {
@@ -98,6 +106,7 @@ func (p *process) burst() {
 	p.gathered, p.called = p.gathered[:0], false
 	if p.ticksDue > 0 && !p.dead {
 		p.missed, p.ticksDue = p.ticksDue-1, 0
+		p.late = w.now - p.dueAt
 		p.actor.Tick()
 	}
 	if !p.dead {

@@ -149,8 +149,10 @@ func (w *world) crashesAllowed(s *site, err error) int {
 	return crashesForDamage
 }
 
-func (d *warden) report() {
-	processes := &wire.Processes{AskedAt: int64(d.Now())}
+func (d *warden) report() { d.reportAsOf(d.Now()) }
+
+func (d *warden) reportAsOf(due time.Duration) {
+	processes := &wire.Processes{AskedAt: int64(due)}
 	for _, s := range d.nodes {
 		process := &wire.Process{
 			Id: s.ID, Machine: d.site.ID, Instance: s.instance, Exited: s.exited, Incarnation: s.Incarnation, Damaged: s.damaged, Waiting: s.waiting,
@@ -192,7 +194,7 @@ func (d *warden) Receive(from *node.Peer, m *wire.Message) {
 
 func (d *warden) Tick() {
 	d.deleteOldStores()
-	d.report()
+	d.reportAsOf(d.Now() - d.late)
 }
 
 func (d *warden) Link(*node.Peer, bool) { d.report() }
