@@ -96,6 +96,9 @@ func (p *process) tickEvery(period time.Duration) {
 			p.gatherTick()
 		} else if p.pauses == 0 {
 			p.handle(handle)
+			p.missed = 0
+		} else {
+			p.missed++
 		}
 		if !p.dead {
 			p.w.after(period, tick)
