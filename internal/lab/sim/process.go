@@ -46,8 +46,6 @@ type process struct {
 	flushing bool
 	// missed counts the ticks that have fallen in pauses since the last.
 	missed node.Ticks
-	// tickedAt is when its last tick was due.
-	tickedAt time.Duration
 	// flushAt is when the timer that its actor asked for fires.
 	flushAt time.Duration
 	loop
@@ -94,10 +92,8 @@ func (p *process) tickEvery(period time.Duration) {
 	var tick func()
 	handle := p.actor.Tick
 	tick = func() {
-		p.tickedAt = p.w.now
 		if p.w.hasCosts() {
-			p.ticksDue++
-			p.handle(func() {})
+			p.gatherTick()
 		} else if p.pauses == 0 {
 			p.handle(handle)
 			p.missed = 0

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"ledgerline/internal/core/node"
-	"ledgerline/internal/core/wire"
 )
 
 // A challenger starts from a fresh checkpoint, and so is level once however slow it is. One that keeps the pace
@@ -61,8 +60,9 @@ func (j *Judge) followPace(t *tenure) {
 	noteLeast(p.costs[:], backlog.Cost, j.now)
 	noteLeast(p.ordered[:], j.votes.cost, j.now)
 
-	margin := marginTicks
-	if holder := j.tenures[t.Challenges]; holder != nil && holder.Slow() {
+	margin, holder := marginTicks, j.tenures[t.Challenges]
+	holderIsSlow := holder != nil && holder.Slow()
+	if holderIsSlow {
 		margin = max(margin, holder.pace.loss()/betterFactor)
 	}
 	level := !t.Behind && p.loss() <= margin
@@ -75,9 +75,11 @@ func (j *Judge) followPace(t *tenure) {
 	}
 	t.Lags = j.Within(steadyTicks, t.LaggedAt)
 	t.KeepsPace = tried && level && !t.Lags
-	t.Gains = t.Slow() && p.gains()
-	if t.Gains {
+	if t.Slow() && p.gains() {
 		t.GainedAt = j.now
+	}
+	if t.Lags && holderIsSlow && holder.Variant != t.Variant {
+		holder.TwoLaggedAt = j.now
 	}
 }
 
@@ -90,21 +92,3 @@ func (p *pace) gains() bool {
 
 // Within reports whether one of a Standing's times, which is 0 for never, was less than so long ago.
 func (j *Judge) Within(span, at node.Ticks) bool { return at != 0 && j.now-at < span }
-
-// noteTwoLag marks each holder that is behind with votes that still come, while its challenger of another variant lags too.
-func (j *Judge) noteTwoLag() {
-	for _, challenger := range j.tenures[wire.SeatCount:] {
-		if challenger == nil || !challenger.Lags {
-			continue
-		}
-		holder := j.tenures[challenger.Challenges]
-		if holder != nil && holder.Variant != challenger.Variant && holder.Slow() {
-			holder.TwoLaggedAt = j.now
-		}
-	}
-}
-
-// TwoLag reports whether a holder and its challenger of another variant both lag. One of them is honest, so the load is too high.
-func (j *Judge) TwoLag() bool {
-	return slices.ContainsFunc(j.holders(), func(t *tenure) bool { return t != nil && j.Within(1, t.TwoLaggedAt) })
-}

@@ -70,9 +70,9 @@ type Standing struct {
 	Silence node.Ticks
 	// Drag is how old its oldest omission has lately been, on average, while the cell waited.
 	Drag time.Duration
-	// Once it has had its trial, it KeepsPace, or Lags, or for a moment does neither. Gains says that it is behind, but catching up. See pace.go.
-	KeepsPace, Lags, Gains bool
-	// These are when it last lagged, last gained, and as a holder last lagged together with another variant, or 0.
+	// Once it has had its trial, it KeepsPace, or Lags, or for a moment does neither. See pace.go.
+	KeepsPace, Lags bool
+	// These are when it last lagged, was last behind but catching up, and as a holder last lagged together with another variant, or 0.
 	LaggedAt, GainedAt, TwoLaggedAt node.Ticks
 	// grace lets a holder that still votes use the room that is being made for it, before a challenger takes a share of its machine.
 	grace node.Ticks
@@ -103,6 +103,7 @@ func (s Standing) Slow() bool { return s.Owes == obligationNames[0] && !s.Hung()
 type tenure struct {
 	*wire.Seat
 	Standing
+	stride stride
 	// voted is the last round that it has voted on, and matched the last on which another variant agreed.
 	voted, matched uint64
 	matchedAt      node.Ticks

@@ -32,7 +32,7 @@ const (
 	trustedTicks = 5 * node.Second
 	// A late holder that is catching up is spared until it has been owing for reprieveTicks, and no longer, since
 	// a liar can catch up slowly too. If its challenger or another variant has lagged as well, it has recoveryTicks
-	// from the end of that, and may stop gaining for up to falterTicks at a time.
+	// from the end of that. It may stop gaining for up to falterTicks at a time.
 	reprieveTicks = 4 * node.Second
 	recoveryTicks = 10 * node.Second
 	falterTicks   = node.Second
@@ -157,10 +157,9 @@ func (d *draft) outdoes(challenger *wire.Seat, holder judge.Standing) bool {
 		// One that has only just been proved has not had the time to fall behind with anything.
 		return d.now-standing.ProvedAt >= judge.BehindTicks
 	}
-	reprieved := holder.Gains && d.now-holder.OwingSince < reprieveTicks
 	// The load is lowered when two variants lag, so a rival that keeps the pace afterwards has shown little.
-	recovers := d.judge.Within(recoveryTicks, max(standing.LaggedAt, holder.TwoLaggedAt)) && d.judge.Within(falterTicks, holder.GainedAt)
-	return standing.KeepsPace && !reprieved && !recovers
+	hasTime := d.now-holder.OwingSince < reprieveTicks || d.judge.Within(recoveryTicks, max(standing.LaggedAt, holder.TwoLaggedAt))
+	return standing.KeepsPace && !(hasTime && d.judge.Within(falterTicks, holder.GainedAt))
 }
 
 // isPromising reports whether a challenger is ready, and has not failed its trial against a late holder that still votes.
