@@ -126,6 +126,15 @@ func TestTwoSeatsOnASlowMachineDoNotHoldUpTheCell(t *testing.T) {
 	}
 }
 
+func TestAMachineOnWhichAnotherSeatKeepsUpIsPreferredToOneThatWasTooSlow(t *testing.T) {
+	c := spread("a1@x b1@y c1@z d1@x c2@x")
+	c.runWithSlowHolders(5, "c1")
+	c.runWithSlowHolders(4, "d1")
+	if !c.state.Holds("c2") || len(c.state.Ejections) != 2 {
+		t.Errorf("after %d ejections: %s", len(c.state.Ejections), c.status())
+	}
+}
+
 func TestNoSeatIsSpreadToAMachineWhileItIsMeasuredSlow(t *testing.T) {
 	c := spread(threeMachines)
 	c.delayWarden("z", 30*time.Millisecond)

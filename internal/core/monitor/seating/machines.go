@@ -102,11 +102,17 @@ func (d *draft) holdersAwayFrom(executor string) []*wire.Seat {
 	})
 }
 
-// lagsOn reports whether a holder is too slow on a machine now.
-func (d *draft) lagsOn(machine string) bool {
-	return slices.ContainsFunc(d.places[:wire.SeatCount], func(holder *wire.Seat) bool {
-		return !holder.Empty() && d.machineOf(holder.Executor) == machine && (d.judge.Standing(holder).Behind || d.holdsUp(holder))
-	})
+// lagsOn reports whether a machine has holders, and all of them are too slow now.
+func (d *draft) lagsOn(machine string) (lags bool) {
+	for _, holder := range d.places[:wire.SeatCount] {
+		if holder.Empty() || d.machineOf(holder.Executor) != machine {
+			continue
+		}
+		if lags = d.judge.Standing(holder).Behind || d.holdsUp(holder); !lags {
+			break
+		}
+	}
+	return lags
 }
 
 // seemsSound reports whether an executor's machine may get a seat that is in order where it is.
