@@ -87,7 +87,7 @@ type call struct {
 // sent is a call in a bundle, perhaps for the second time.
 type sent struct {
 	call
-	again bool
+	again, light bool
 }
 
 // outcome is what became of the weight that each name offered, the longest that
@@ -200,9 +200,9 @@ func (c *cell) run(ticks node.Ticks, offers ...offer) outcome {
 func (g *testGateway) flush() {
 	g.Release()
 	for len(g.unsent) > 0 {
-		bundle := &wire.Bundle{Urgent: g.unsent[0].Urgent}
+		bundle := &wire.Bundle{Urgent: g.unsent[0].Urgent, Light: g.unsent[0].light}
 		count := 0
-		for ; count < len(g.unsent) && g.unsent[count].Urgent == bundle.Urgent && bundle.Cost < uint32(meta.RoundWeight/4); count++ {
+		for ; count < len(g.unsent) && g.unsent[count].Urgent == bundle.Urgent && g.unsent[count].light == bundle.Light && bundle.Cost < uint32(meta.RoundWeight/4); count++ {
 			bundle.Cost += uint32(g.unsent[count].Weight)
 		}
 		bundle.Count = uint32(count)
@@ -236,7 +236,7 @@ func (c *cell) triesAgain(k sent) bool {
 	}
 	for _, g := range c.gateways {
 		if k.from.gateway == &g.flight {
-			g.unsent = append(g.unsent, sent{k.call, true})
+			g.unsent = append(g.unsent, sent{k.call, true, k.from.IsLight()})
 		}
 	}
 	return true

@@ -53,6 +53,8 @@ type Gate struct {
 	// clock is now and the ticks that the leader has missed. Bundles age by it.
 	clock                 float64
 	urgent, reads, writes bundles
+	// These have the second tries of light names, which a full window would otherwise refuse along with the heaviest.
+	lightReads, lightWrites bundles
 	// admitted counts the bundles so far, and so says which of two came first.
 	admitted uint64
 	// While paused is set, writes are kept aside, where they neither age nor count as a queue.
@@ -65,6 +67,7 @@ type Gate struct {
 	brake               brake
 	third               third
 	usage               usage
+	stalls              stalls
 	// measured is set once the window has had time to grow.
 	measured bool
 	// These say that work has waited for the window, or for an executor that trails, since the last tick.
@@ -146,7 +149,7 @@ func (g *Gate) Admit(bundle *wire.Bundle) bool {
 		g.brake.calls += float64(bundle.Count)
 		g.brake.weight += float64(bundle.Cost)
 	}
-	isWrite := g.queueOf(bundle) == &g.writes
+	isWrite := !bundle.Urgent && !bundle.Reads
 	switch {
 	case isWrite && g.progress.SecondStore > maxStoreLag:
 		return false
@@ -162,6 +165,10 @@ func (g *Gate) queueOf(bundle *wire.Bundle) *bundles {
 	switch {
 	case bundle.Urgent:
 		return &g.urgent
+	case bundle.Light && bundle.Reads:
+		return &g.lightReads
+	case bundle.Light:
+		return &g.lightWrites
 	case bundle.Reads:
 		return &g.reads
 	}
@@ -200,15 +207,20 @@ func (g *Gate) NextWrite(seats Backlogs) *wire.Bundle {
 		}
 		g.full = g.full || ahead == 0
 	}
-	return g.nextOf(&g.writes, &g.reads, seats)
+	return g.nextOf(&g.lightWrites, &g.writes, &g.reads, seats)
 }
 
 // NextRead is Next for reads alone.
-func (g *Gate) NextRead(seats Backlogs) *wire.Bundle { return g.nextOf(&g.reads, &g.writes, seats) }
+func (g *Gate) NextRead(seats Backlogs) *wire.Bundle {
+	return g.nextOf(&g.lightReads, &g.reads, &g.writes, seats)
+}
 
 // nextOf lets one kind pass the other only where there is room for those that it passes. To demand room for all of the
 // other kind would have the two take turns, a bundle or two at a time, whenever the queue is long (journal/the-stand-in.md).
-func (g *Gate) nextOf(q, other *bundles, seats Backlogs) *wire.Bundle {
+func (g *Gate) nextOf(light, q, other *bundles, seats Backlogs) *wire.Bundle {
+	if !light.empty() && (g.window.lightOverflow > 0 || g.hasRoom(seats, 0) && (g.brake.credit > 0 || !g.trails(seats))) {
+		return light.first().Bundle
+	}
 	if q.empty() {
 		return nil
 	}
@@ -243,7 +255,8 @@ func (g *Gate) Order(bundle *wire.Bundle) {
 	}
 	g.ordered += uint64(bundle.Cost)
 	g.unreleased += uint64(bundle.Cost)
-	g.window.spend(float64(bundle.Cost), bundle.Urgent)
+	g.window.spend(bundle)
+	bundle.Light = false
 	g.brake.spend(float64(bundle.Cost), bundle.Urgent)
 	if bundle.Urgent {
 		g.respite.renewingUntil = g.now + patienceTicks
@@ -327,13 +340,16 @@ func (g *Gate) Tick(seats Backlogs, progress Progress) (refused []*wire.Bundle) 
 	g.brake.weigh(&g.window, progress, g.braked, hurt)
 	g.brake.refill(elapsed, g.third.bearable(seats, progress.OldestOmission), g.trails(seats))
 	g.rule = g.findRule(seats)
+	g.stalls.tick(&g.window, g.brake.shortfall.holds())
 	g.followUsage()
 	g.followRespite()
 	g.full, g.braked, g.urgentBraked = false, false, false
 	return refused
 }
 
-func (g *Gate) queues() [3]*bundles { return [...]*bundles{&g.urgent, &g.writes, &g.reads} }
+func (g *Gate) queues() [5]*bundles {
+	return [...]*bundles{&g.urgent, &g.lightWrites, &g.writes, &g.lightReads, &g.reads}
+}
 
 // HasFullRound reports whether enough is waiting to fill a round.
 func (g *Gate) HasFullRound() bool { return g.reads.weight+g.writes.weight >= uint64(meta.RoundWeight) }
@@ -354,7 +370,7 @@ func (g *Gate) Busy() bool { return g.usedPercent() >= wire.BusyPercent }
 func (g *Gate) Budget() *wire.Budget {
 	budget := &wire.Budget{
 		Full: g.window.isLimiting(), CommitMs: uint32(g.window.commit * float64(node.Tick/time.Millisecond)),
-		UsedPercent: g.usedPercent(),
+		DelayMs: uint32(g.stalls.length * float64(node.Tick/time.Millisecond)), UsedPercent: g.usedPercent(),
 	}
 	for _, at := range g.pressedAt {
 		if g.now-at < newsTicks {
@@ -386,8 +402,10 @@ func (g *Gate) Drain() []*wire.Bundle {
 // pause shorter than a gateway waits for an answer, so the gateways' own limits bound what gathers.
 func (g *Gate) PauseWrites() {
 	g.paused = true
-	for !g.writes.empty() {
-		g.aside = append(g.aside, g.writes.take())
+	for _, q := range [...]*bundles{&g.lightWrites, &g.writes} {
+		for !q.empty() {
+			g.aside = append(g.aside, q.take())
+		}
 	}
 }
 

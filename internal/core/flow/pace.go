@@ -18,7 +18,7 @@ import (
 const (
 	// A user's pace is this much price a second for each rated operation, which is about a tenth of the cell.
 	userShare = 0.25
-	// It may save up burstTime of that, and have flightTime of it unanswered, besides what two commits take.
+	// It may save up burstTime of that, and have flightTime of it unanswered, besides what two commits and the seats' stalls take.
 	// The second bound is for requests that cost far more than they weigh.
 	burstTime  = 12 * time.Millisecond
 	flightTime = 16 * time.Millisecond
@@ -149,9 +149,10 @@ func (c *Company) count() {
 
 func (c *Company) see(view *wire.View, self string, now node.Ticks) {
 	commit := time.Duration(max(view.Budget.GetCommitMs(), view.DistanceMs)) * time.Millisecond
+	delay := time.Duration(view.Budget.GetDelayMs()) * time.Millisecond
 	c.allowed.perSecond = userShare * float64(view.RatedLoad)
 	c.allowed.burst = c.allowed.perSecond * burstTime.Seconds()
-	c.allowed.inFlight = c.allowed.perSecond * (flightTime + 2*commit).Seconds()
+	c.allowed.inFlight = c.allowed.perSecond * (flightTime + 2*commit + delay).Seconds()
 	for _, callers := range view.Callers {
 		if callers.Gateway == self {
 			continue

@@ -116,6 +116,9 @@ type Account struct {
 // whatever has waited there too long. So such a name's calls are sent once more, into the room that the others' have left.
 func (a *Account) IsModest() bool { return a.gateway.now >= a.shedsUntil }
 
+// IsLight reports whether the name has little in flight, so that its second tries may go first without keeping another's out.
+func (a *Account) IsLight() bool { return a.weight <= max(a.gateway.weight/4, firstWindow) }
+
 // Sent counts a call.
 func (a *Account) Sent(weight meta.Weight, urgent bool) {
 	a.weight += weight

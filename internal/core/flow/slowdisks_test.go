@@ -7,10 +7,18 @@ import (
 	"ledgerline/internal/core/node"
 )
 
-// The window that a slow sync has opened takes the seats longer than MaxWait, and the leader refuses without regard to names.
+// The window that a slow sync has opened takes the seats longer than MaxWait, so the leader refuses whole bundles.
 func TestASlowSyncInAFullCellCostsALightNameNothing(t *testing.T) {
 	for gateway, where := range []string{"at the heavy name's gateway", "at another"} {
 		t.Run(where, func(t *testing.T) { slowSyncsBesideALightName(t, gateway, 2*node.Tenth) })
+	}
+}
+
+func TestAVerySlowSyncInAFullCellCostsALightNameNothing(t *testing.T) {
+	for gateway := range 2 {
+		for _, delay := range []node.Ticks{3 * node.Tenth, 4 * node.Tenth} {
+			slowSyncsBesideALightName(t, gateway, delay)
+		}
 	}
 }
 

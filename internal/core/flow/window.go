@@ -1,6 +1,9 @@
 package flow
 
-import "ledgerline/internal/core/node"
+import (
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+)
 
 const (
 	// The window holds what the seats do in twice the delay, so that it doubles while
@@ -21,7 +24,8 @@ const (
 	gapTicks    = node.Tenth
 	// It is then refilled by helpingTicks of work a tick. Or it would all be one round, and the seats would idle for a delay after each.
 	helpingTicks = 4
-	// Renewals and keepalives may pass a full window at overflowShare of its pace. More would let a flood of them bury the seats.
+	// Renewals and keepalives may pass a full window at overflowShare of its pace, and so may light names' second tries.
+	// More would let a flood of them bury the seats.
 	overflowShare = 0.25
 	// Probes idle the seats for half a delay. They are at least probeSpacing delays apart,
 	// and calmProbeTicks, or half of that while anybody is near a refusal.
@@ -69,8 +73,8 @@ type window struct {
 
 	// helping is the weight that may still be ordered in this tick, once the window has proved full.
 	helping float64
-	// overflow is the weight of renewals and keepalives that may still be ordered without room.
-	overflow float64
+	// overflow is the weight of renewals and keepalives that may still be ordered without room, and lightOverflow that of second tries.
+	overflow, lightOverflow float64
 
 	stage probeStage
 	// probe is the round that is being drained up to, or timed.
@@ -131,10 +135,14 @@ func (w *window) isOpen() bool {
 	return !w.probing() && (w.helping > 0 || w.limited.length <= provenTicks)
 }
 
-func (w *window) spend(weight float64, urgent bool) {
+func (w *window) spend(bundle *wire.Bundle) {
+	weight := float64(bundle.Cost)
 	w.helping -= weight
-	if urgent {
+	switch {
+	case bundle.Urgent:
 		w.overflow -= weight
+	case bundle.Light:
+		w.lightOverflow -= weight
 	}
 }
 
@@ -156,8 +164,10 @@ func (w *window) tick(progress Progress, done float64, idle, full, braked bool) 
 		helping = plateauHelping * w.plateau.pace
 	}
 	w.helping = min(max(w.helping, -firstWindow)+helping, helping)
-	overflow := overflowShare * w.size()
-	w.overflow = min(max(w.overflow, -overflow)+overflow/float64(w.length()), overflow)
+	most := overflowShare * w.size()
+	for _, overflow := range [...]*float64{&w.overflow, &w.lightOverflow} {
+		*overflow = min(max(*overflow, -most)+most/float64(w.length()), most)
+	}
 	w.timeRounds(progress)
 	w.measurePace(max(done, w.done), idle)
 	w.plateau.tick(w)

@@ -77,8 +77,8 @@ type contents struct {
 	count      int
 	weight     meta.Weight
 	waiting    []waiter
-	// secondTry says that the leader has once had no room for them.
-	secondTry bool
+	// secondTry says that the leader has once had no room for them, and light that their names ask for little.
+	secondTry, light bool
 
 	// arrivedAt is for the traffic alone. Every deadline is in ticks.
 	arrivedAt time.Duration
@@ -156,6 +156,6 @@ func (b *box) send(view *wire.View, relay bool) *wire.Bundle {
 	}
 	return &wire.Bundle{
 		Gateway: b.gateway, Id: b.id, Calls: b.calls, Count: uint32(b.count), Cost: uint32(b.weight),
-		Reads: b.class.reads(), Urgent: b.class == urgent, Relay: relay, Digest: b.digest,
+		Reads: b.class.reads(), Urgent: b.class == urgent, Light: b.light, Relay: relay, Digest: b.digest,
 	}
 }

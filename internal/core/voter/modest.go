@@ -9,19 +9,26 @@ func (v *Voter) retryModest(refused *box) {
 	if refused.secondTry || refused.class == urgent || v.ticks-refused.openedAt < flow.MaxWait/2 {
 		return
 	}
-	again := newBox(refused.gateway, v.nextID+1, refused.class, v.ticks)
 	all := refused.contents
-	again.contents = contents{arrivedAt: all.arrivedAt, secondTry: true}
 	refused.contents = contents{arrivedAt: all.arrivedAt}
+	// Those of light names get a bundle of their own, which passes the leader's queue.
+	light, others := newBox(refused.gateway, 0, refused.class, v.ticks), newBox(refused.gateway, 0, refused.class, v.ticks)
+	light.light = true
 	for _, w := range all.waiting {
-		if w.account != nil && w.account.IsModest() {
-			again.adopt(w, all.calls)
-		} else {
+		switch {
+		case w.account == nil || !w.account.IsModest():
 			refused.adopt(w, all.calls)
+		case w.account.IsLight():
+			light.adopt(w, all.calls)
+		default:
+			others.adopt(w, all.calls)
 		}
 	}
-	if again.count > 0 {
-		v.nextID++
-		v.queue(again)
+	for _, again := range [...]*box{light, others} {
+		if again.count > 0 {
+			v.nextID++
+			again.id, again.arrivedAt, again.secondTry = v.nextID, all.arrivedAt, true
+			v.queue(again)
+		}
 	}
 }

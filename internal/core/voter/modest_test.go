@@ -51,7 +51,7 @@ func TestAModestNamesCallGetsASecondTryAtAFullLeader(t *testing.T) {
 			t.Fatalf("the heavy name has %d refusals of a %v, and the modest one %d", toHeavy, op, toModest)
 		}
 		sent := env.TakeSent()[0].GetSubmission().Bundles
-		if len(sent) != 1 || !bytes.Equal(sent[0].Calls, wire.AppendItem(nil, []byte("modest"))) {
+		if len(sent) != 1 || !sent[0].Light || !bytes.Equal(sent[0].Calls, wire.AppendItem(nil, []byte("modest"))) {
 			t.Errorf("the gateway sends %v", sent)
 		}
 		refuse()

@@ -1335,6 +1335,8 @@ type Bundle struct {
 	// The bundle's weight against the rated load, in operations.
 	Cost  uint32 `protobuf:"varint,8,opt,name=cost,proto3" json:"cost,omitempty"`
 	Count uint32 `protobuf:"varint,9,opt,name=count,proto3" json:"count,omitempty"`
+	// It holds the second tries of names that ask for little, and goes first. The leader clears this when it orders the bundle.
+	Light bool `protobuf:"varint,10,opt,name=light,proto3" json:"light,omitempty"`
 	// The highest charge of a name with a request in it (package admission). Only the leader reads it.
 	Charge        uint32 `protobuf:"varint,180,opt,name=charge,proto3" json:"charge,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1432,6 +1434,13 @@ func (x *Bundle) GetCount() uint32 {
 		return x.Count
 	}
 	return 0
+}
+
+func (x *Bundle) GetLight() bool {
+	if x != nil {
+		return x.Light
+	}
+	return false
 }
 
 func (x *Bundle) GetCharge() uint32 {
@@ -9229,7 +9238,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x11recovered_through\x18\x03 \x01(\x04R\x10recoveredThrough\"`\n" +
 	"\bFounding\x12\x1b\n" +
 	"\tbegins_at\x18\x01 \x01(\x04R\bbeginsAt\x127\n" +
-	"\bfounders\x18\x02 \x01(\v2\x1b.ledgerline.wire.MembershipR\bfounders\"\xe7\x01\n" +
+	"\bfounders\x18\x02 \x01(\v2\x1b.ledgerline.wire.MembershipR\bfounders\"\xfd\x01\n" +
 	"\x06Bundle\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
@@ -9239,7 +9248,9 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x06urgent\x18\x06 \x01(\bR\x06urgent\x12\x14\n" +
 	"\x05relay\x18\a \x01(\bR\x05relay\x12\x12\n" +
 	"\x04cost\x18\b \x01(\rR\x04cost\x12\x14\n" +
-	"\x05count\x18\t \x01(\rR\x05count\x12\x17\n" +
+	"\x05count\x18\t \x01(\rR\x05count\x12\x14\n" +
+	"\x05light\x18\n" +
+	" \x01(\bR\x05light\x12\x17\n" +
 	"\x06charge\x18\xb4\x01 \x01(\rR\x06charge\"\xae\x03\n" +
 	"\n" +
 	"Submission\x121\n" +
