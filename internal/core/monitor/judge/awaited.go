@@ -40,9 +40,6 @@ type wait struct {
 	overtaxedUntil node.Ticks
 }
 
-// witness is an executor that could not do its seat's work. It has no machine if a slow one cannot have been the reason.
-type witness struct{ variant, machine string }
-
 func (j *Judge) followWaits() {
 	for place, t := range j.tenures {
 		if t != nil {
@@ -86,15 +83,12 @@ func (j *Judge) contenders(seat int) (contenders []*tenure) {
 		if t == nil || place != seat && (place < wire.SeatCount || int(t.Challenges) != seat) {
 			continue
 		}
-		if !t.Hung() && !j.isAvoidable(seat, j.MachineOf(t.Executor)) {
+		machine := j.MachineOf(t.Executor)
+		if avoidable := j.SlowMachine(machine) && j.hasCopyElsewhere(seat, machine); !avoidable && !t.Hung() {
 			contenders = append(contenders, t)
 		}
 	}
 	return contenders
-}
-
-func (j *Judge) isAvoidable(seat int, machine string) bool {
-	return j.SlowMachine(machine) && j.hasCopyElsewhere(seat, machine)
 }
 
 // hasCopyElsewhere reports whether an executor on another machine could take a seat.
@@ -105,29 +99,29 @@ func (j *Judge) hasCopyElsewhere(seat int, machine string) bool {
 	})
 }
 
-// isOvertaxed counts a holder that was lately ejected among the witnesses: one liar cannot have brought about both that and its successor's lag.
+// isOvertaxed wants two variants that fail the load, and no contender that keeps up or has yet to show whether it does.
+// A cold successor needs no second: one liar cannot have brought about both its lag and another variant's ejection.
 func (j *Judge) isOvertaxed(seat int, contenders []*tenure) bool {
-	var witnesses []witness
+	var failing []*tenure
+	untried := false
 	for _, t := range contenders {
 		switch {
 		case t.stride.voting < trendTicks:
+			untried = true
 		case t.stride.failing < failingTicks:
 			return false
 		case j.census.Silence(t.Executor) < BehindTicks/2:
-			witnesses = append(witnesses, witness{t.Variant, j.MachineOf(t.Executor)})
+			failing = append(failing, t)
 		}
 	}
-	if s := j.successions[seat]; j.now < s.until && !j.isAvoidable(seat, s.machine) {
-		witnesses = append(witnesses, s.witness)
-	}
-	for i, a := range witnesses {
-		for _, b := range witnesses[:i] {
-			if a.variant != b.variant && (a.machine != b.machine || !j.hasCopyElsewhere(seat, a.machine)) {
-				return true
-			}
+	s := j.successions[seat]
+	return slices.ContainsFunc(failing, func(a *tenure) bool {
+		machine := j.MachineOf(a.Executor)
+		bearsOut := func(b *tenure) bool {
+			return b.Variant != a.Variant && (j.MachineOf(b.Executor) != machine || !j.hasCopyElsewhere(seat, machine))
 		}
-	}
-	return false
+		return j.now < s.coldUntil && a.Variant != s.variant || !untried && slices.ContainsFunc(failing, bearsOut)
+	})
 }
 
 // best is a holder that keeps up, or else the one with the highest pace.

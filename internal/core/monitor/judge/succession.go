@@ -7,15 +7,14 @@ import (
 	"ledgerline/internal/core/wire"
 )
 
-// successionTicks from an ejection cover the time until three votes are back, and the spell that makes that sure.
-const successionTicks = 2*node.Second + node.Ticks(wire.SureSpell/node.Tick)
+// successionTicks from an ejection are those in which three votes must be back.
+const successionTicks = 5 * node.Second
 
 // succession is the time after a seat's holder was ejected. Its successor starts cold, and may need help.
 type succession struct {
-	// witness is the ejected one.
-	witness
-	// firstUntil ends the time in which the successor comes first.
-	until, firstUntil node.Ticks
+	// variant is the ejected one's. The successor is cold until coldUntil, and comes first until firstUntil.
+	variant               string
+	coldUntil, firstUntil node.Ticks
 }
 
 // beginSuccessions comes before the tenures follow an entry.
@@ -23,14 +22,12 @@ func (j *Judge) beginSuccessions(entry *wire.Control) {
 	for _, e := range entry.Ejections {
 		for seat, t := range j.holders() {
 			if t != nil && t.Executor == e.Executor {
-				ejected := witness{variant: t.Variant}
-				if e.Reason == wire.Ejection_LATE || e.Reason == wire.Ejection_SILENT {
-					ejected.machine = j.MachineOf(t.Executor)
+				s := succession{variant: t.Variant, firstUntil: j.now + node.Ticks(wire.SuccessorsSecond/node.Tick)}
+				// One that overtakes a holder which still votes has shown that it can do the load.
+				if e.Reason != wire.Ejection_LATE || t.Hung() {
+					s.coldUntil = j.now + successionTicks
 				}
-				j.successions[seat] = succession{
-					witness: ejected, until: j.now + successionTicks,
-					firstUntil: j.now + node.Ticks(wire.SuccessorsSecond/node.Tick),
-				}
+				j.successions[seat] = s
 			}
 		}
 	}
