@@ -92,6 +92,40 @@ func TestAMachineThatIsSlowOnlyInASeatIsTriedEverMoreSeldom(t *testing.T) {
 	}
 }
 
+func TestAMoveThatFailsItsTrialIsGivenUpForAWhile(t *testing.T) {
+	c := spread("a1@x b1@x c1@y a2@z")
+	c.setSpeed(fullLoad/2, "a2")
+	var tried node.Ticks
+	for range 120 * node.Second {
+		if c.runAt(fullLoad, 1); c.state.SeatOf("a2") >= 0 {
+			tried++
+		}
+	}
+	if c.state.Counters.Rotations > 0 || tried == 0 || tried > 20*node.Second {
+		t.Errorf("a2 was tried for %v: %s", tried.Duration(), c.status())
+	}
+}
+
+func TestAStarvedCellRacesADraggingHolderOnAnotherMachine(t *testing.T) {
+	c := spread("a1@p b1@q c1@r d1@s")
+	c.obey(t, "c1: become trailing", "starve", "run 12s")
+	if !c.state.Holds("d1") {
+		t.Error(c.status())
+	}
+}
+
+// Neither is behind, since the cell goes at the pace of the second fastest.
+func TestTwoSeatsOnASlowMachineDoNotHoldUpTheCell(t *testing.T) {
+	for delay, moved := range map[time.Duration]bool{0: false, 30 * time.Millisecond: true} {
+		c := spread("a1@x b1@x c1@y a2@y b2@y")
+		c.delayWarden("x", delay)
+		c.obey(t, "run 1s", "a1 b1: become trailing", "run 500ms")
+		if c.state.Holds("a2") != moved || c.state.Holds("b2") != moved || c.judge.Voting() < wire.SeatCount {
+			t.Errorf("with a delay of %v on x: %s", delay, c.status())
+		}
+	}
+}
+
 func TestNoSeatIsSpreadToAMachineWhileItIsMeasuredSlow(t *testing.T) {
 	c := spread(threeMachines)
 	c.delayWarden("z", 30*time.Millisecond)
@@ -146,7 +180,7 @@ func TestOneVariantBlamesAMachineOnlyWithItsMonitor(t *testing.T) {
 	}
 	c.layout.Monitors = []string{"m1"}
 	c.census.Of("m1").Process = c.census.Of("c1").Process
-	c.census.Of("m1").Slow = true
+	c.census.Of("m1").SlowDisk = true
 	c.runWithSlowHolders(5)
 	if !c.blames("z") || c.runWithSlowHolders(70) > 0 {
 		t.Error(c.status())

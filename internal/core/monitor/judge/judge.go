@@ -30,8 +30,8 @@ type Judge struct {
 	waits       [wire.SeatCount]wait
 	// awaitsStore is set while checkpoints should be far apart for a store's sake.
 	awaitsStore bool
-	// busy is Busy of the last tick's Strain.
-	busy bool
+	// busy and starved are those of the last tick's Strain.
+	busy, starved bool
 	// slowMachines is nil until they have been asked for in this tick.
 	slowMachines []string
 	// complainedUntil is how far into the future each node has spent its right to complain.
@@ -76,7 +76,7 @@ func (j *Judge) Committed(round *wire.Round) {
 // Tick advances the judge's time, and with it every omission.
 func (j *Judge) Tick(owed Obligations, strain Strain) {
 	j.now++
-	j.busy = strain.Busy
+	j.busy, j.starved = strain.Busy, strain.Starved
 	j.slowMachines = nil
 	j.votes.fallDue(j.slowestVote(j.holders()), j.now)
 	j.votes.prune(j.slowestVote(j.tenures))
@@ -90,12 +90,14 @@ func (j *Judge) Tick(owed Obligations, strain Strain) {
 			j.noteConduct(t)
 		}
 	}
-	j.noteTwoLag()
 	j.followWaits()
 }
 
 // Now is the number of ticks so far.
 func (j *Judge) Now() node.Ticks { return j.now }
+
+// Starved is as in Strain.
+func (j *Judge) Starved() bool { return j.starved }
 
 // Fenced reports whether nothing from this executor counts any more.
 func (j *Judge) Fenced(peer *node.Peer) bool {

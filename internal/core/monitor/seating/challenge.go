@@ -155,9 +155,9 @@ func (d *draft) givesWay(challengers []*wire.Seat) int {
 }
 
 // begin starts a tenure from a checkpoint cut in this very round, so that the executor never
-// meets the request that felled the holder. If nobody is left to certify one, it replays from its own.
+// meets the request that felled the holder. If nobody is left to certify one soon, it replays from its own.
 func (d *draft) begin(place int, standby *wire.Seat) {
-	if d.othersSettle(int(standby.Challenges)) {
+	if d.othersSettle(int(standby.Challenges)) && !slices.ContainsFunc(d.places[:wire.SeatCount], d.holdsUp) {
 		d.entry.Cut = true
 		standby.Base = d.state.LastCut() + 1
 	}
@@ -231,6 +231,7 @@ func (d *draft) drawbacks(candidate *wire.Seat) []uint64 {
 		named = append(named, challenger.Executor)
 	}
 	sameVariant := func(executor string) bool { return d.judge.VariantOf(executor) == candidate.Variant }
+	machine, exposure := d.machineOf(candidate.Executor), d.exposure(candidate.Executor, d.likelyHolders(), seat)
 	return []uint64{
 		oneIf(slices.Contains(d.contests[seat].tried, candidate.Executor)),
 		oneIf(!d.judge.Current(candidate.Executor)),
@@ -238,8 +239,9 @@ func (d *draft) drawbacks(candidate *wire.Seat) []uint64 {
 		oneIf(slices.ContainsFunc(named, sameVariant)),
 		d.distrust(seat, candidate.Variant),
 		oneIf(d.state.Doubts(candidate.Executor)),
-		oneIf(d.isSuspect(candidate.Executor)),
-		uint64(d.exposure(candidate.Executor, d.likelyHolders(), seat)),
+		oneIf(d.lagsOn(machine)),
+		oneIf(avoided(d.tooSlowOn(machine)) || exposure >= everySeat),
+		uint64(exposure),
 		uint64(bits.Len64(uint64(d.census.MachineDelay(candidate.Executor) / node.Tick))),
 		d.state.Certified - candidate.Base,
 	}

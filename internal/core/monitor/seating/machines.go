@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ledgerline/internal/core/incarnation"
+	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 )
 
@@ -18,6 +19,8 @@ const (
 	memory = 10 * time.Minute
 	// firstAvoidance counts from the last of them, and doubles with each earlier one.
 	firstAvoidance = 30 * time.Second
+	// heldUpTicks is the wait for a second vote from which clients are held up.
+	heldUpTicks = node.Tenth
 )
 
 func (d *draft) machineOf(id string) string { return d.judge.MachineOf(id) }
@@ -35,23 +38,23 @@ func (d *draft) lateness(holder *wire.Seat, reason wire.Ejection_Reason, detail 
 	return e
 }
 
-// avoids reports whether the holders' ejections of some sort are recent enough to count.
-func (d *draft) avoids(sort func(*wire.Ejection) bool) bool {
-	var avoidance, age time.Duration
+// recent returns the ages of the holders' ejections of some sort that still count, the latest first.
+func (d *draft) recent(sort func(*wire.Ejection) bool) (ages []time.Duration) {
 	for _, e := range slices.Backward(d.state.Ejections) {
-		since := time.Duration(d.state.WallTime - e.WallTime)
-		if since >= memory {
+		age := time.Duration(d.state.WallTime - e.WallTime)
+		if age >= memory {
 			break
 		}
-		if !e.WasSeated || e.MachineAway || !sort(e) || d.hasMoved(e) {
-			continue
+		if e.WasSeated && !e.MachineAway && sort(e) && !d.hasMoved(e) {
+			ages = append(ages, age)
 		}
-		if avoidance == 0 {
-			age = since
-		}
-		avoidance = min(max(2*avoidance, firstAvoidance), memory)
 	}
-	return avoidance > 0 && age < avoidance
+	return ages
+}
+
+// avoided reports whether the avoidance that ejections of these ages earn has yet to end.
+func avoided(ages []time.Duration) bool {
+	return len(ages) > 0 && ages[0]>>(len(ages)-1) < firstAvoidance
 }
 
 // hasMoved reports whether an ejected executor has since been given another machine.
@@ -59,25 +62,62 @@ func (d *draft) hasMoved(e *wire.Ejection) bool {
 	return e.Incarnation/incarnation.Generation != d.census.Of(e.Executor).Process.GetIncarnation()/incarnation.Generation
 }
 
-// wasTooSlow reports whether a machine is avoided for holders that were overtaken there while they still worked.
-func (d *draft) wasTooSlow(machine string) bool {
-	return d.avoids(func(e *wire.Ejection) bool {
+// tooSlowOn is recent for the holders that were overtaken on a machine while they still worked.
+func (d *draft) tooSlowOn(machine string) []time.Duration {
+	return d.recent(func(e *wire.Ejection) bool {
 		return e.Reason == wire.Ejection_LATE && e.Instance == 0 && d.machineOf(e.Executor) == machine
 	})
 }
 
-// isSuspect reports whether a holder is too slow on an executor's machine, or lately was.
-func (d *draft) isSuspect(executor string) bool {
-	machine := d.machineOf(executor)
-	return d.wasTooSlow(machine) || slices.ContainsFunc(d.places[:wire.SeatCount], func(holder *wire.Seat) bool {
-		return d.judge.Standing(holder).Behind && d.machineOf(holder.Executor) == machine
+// holdsUp reports whether clients wait for a holder on a slow machine. It need not be behind: with two seats there, the cell goes
+// at their pace. Those two also show that it is slow, if the third has passed them and the cell falls short of its rating.
+func (d *draft) holdsUp(holder *wire.Seat) bool {
+	if holder.Empty() || d.judge.Unsettled().Age < heldUpTicks || !d.census.Hears(holder.Executor) {
+		return false
+	}
+	if d.judge.Voted(d.state.SeatOf(holder.Executor)) > d.judge.Settled() {
+		return false
+	}
+	elsewhere := d.holdersAwayFrom(holder.Executor)
+	return d.onSlowMachine(holder.Executor) || d.judge.Starved() && d.judge.Seated() == wire.SeatCount && len(elsewhere) == 1 && d.hasPassed(elsewhere[0])
+}
+
+// hasPassed reports whether a holder or challenger has left those for which clients wait well behind it.
+func (d *draft) hasPassed(named *wire.Seat) bool {
+	return d.judge.Unsettled().Age >= 2*d.judge.Backlog(d.state.SeatOf(named.Executor)).Age+heldUpTicks
+}
+
+// frees reports whether a challenger should replace a holder that holds the cell up. Two seats do not
+// go back to a machine that was too slow, or a cell that two machines cannot carry would swap for ever.
+func (d *draft) frees(challenger, holder *wire.Seat) bool {
+	machine := d.machineOf(challenger.Executor)
+	joins := len(d.holdersAwayFrom(challenger.Executor)) < d.judge.Seated()
+	return machine != d.machineOf(holder.Executor) && !d.judge.SlowMachine(machine) && !(joins && avoided(d.tooSlowOn(machine))) && d.hasPassed(challenger)
+}
+
+// holdersAwayFrom returns the committed holders on other machines than an executor's.
+func (d *draft) holdersAwayFrom(executor string) []*wire.Seat {
+	return slices.DeleteFunc(slices.Clone(d.state.Seats[:wire.SeatCount]), func(holder *wire.Seat) bool {
+		return holder.Empty() || d.machineOf(holder.Executor) == d.machineOf(executor)
 	})
+}
+
+// lagsOn reports whether a holder is too slow on a machine now.
+func (d *draft) lagsOn(machine string) bool {
+	return slices.ContainsFunc(d.places[:wire.SeatCount], func(holder *wire.Seat) bool {
+		return !holder.Empty() && d.machineOf(holder.Executor) == machine && (d.judge.Standing(holder).Behind || d.holdsUp(holder))
+	})
+}
+
+// seemsSound reports whether an executor's machine may get a seat that is in order where it is.
+func (d *draft) seemsSound(executor string) bool {
+	return !d.onSlowMachine(executor) && !avoided(d.tooSlowOn(d.machineOf(executor)))
 }
 
 func (d *draft) machineAlarms() (alarms []string) {
 	for _, member := range d.cell.Executors {
 		machine := d.machineOf(member.ID)
-		if !d.judge.SlowMachine(machine) || !d.wasTooSlow(machine) {
+		if !d.judge.SlowMachine(machine) || !d.census.HearsWardenOf(member.ID) || len(d.tooSlowOn(machine)) == 0 {
 			continue
 		}
 		alarm := fmt.Sprintf("machine %s is slow, and gets a seat only if no other can have it", machine)

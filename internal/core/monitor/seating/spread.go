@@ -11,9 +11,6 @@ import (
 func (d *draft) saferSeating() []*wire.Seat {
 	holders := slices.Clone(d.places[:wire.SeatCount])
 	best := d.safestSeating(holders, 0, false)
-	if d.now < d.orders.raceAt {
-		return best // the variant in reserve may just have lost a race
-	}
 	other := d.safestSeating(holders, 0, true)
 	if d.totalExposure(other) < d.totalExposure(best) {
 		return other
@@ -26,7 +23,7 @@ func (d *draft) isFitReserve(variant string) bool {
 	lied := func(e *wire.Ejection) bool {
 		return e.Variant == variant && e.IsForALie() && e.Serial > d.state.Pardoned
 	}
-	return !slices.ContainsFunc(d.state.Ejections, lied) && !d.avoids(func(e *wire.Ejection) bool { return e.Variant == variant })
+	return !slices.ContainsFunc(d.state.Ejections, lied) && !avoided(d.recent(func(e *wire.Ejection) bool { return e.Variant == variant }))
 }
 
 // safestSeating tries every current copy in each seat from the i-th on, since
@@ -45,7 +42,7 @@ func (d *draft) safestSeating(seats []*wire.Seat, i int, withReserve bool) []*wi
 		}
 		other := slices.Clone(seats)
 		other[i] = d.candidate(member.ID, i)
-		if other[i] == nil || d.onSlowMachine(member.ID) || d.isSuspect(member.ID) {
+		if other[i] == nil || !d.seemsSound(member.ID) {
 			continue
 		}
 		other = d.safestSeating(other, i+1, withReserve)
@@ -72,6 +69,9 @@ func (d *draft) totalExposure(seats []*wire.Seat) (exposure int) {
 	}
 	return exposure
 }
+
+// everySeat is the least exposure of an executor that would put all three on one machine.
+const everySeat = 2 * wire.SeatCount
 
 // exposure counts the other seats that one failure could take along with an
 // executor in seat i. One on its machine outweighs all in its site.
