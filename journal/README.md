@@ -16,7 +16,7 @@ what went wrong. Figures from a "shared" or "busy" machine are good for proporti
 | **Speed: a request's path** | [previews](previews.md), [checkpoint-turns](checkpoint-turns.md), [the-seats-host](the-seats-host.md), [wake-ups](wake-ups.md), [paying-for-work](paying-for-work.md), [a-slower-beat](a-slower-beat.md), [one-intake](one-intake.md), [outside-the-variants](outside-the-variants.md), [links](links.md), [reading-in-batches](reading-in-batches.md), [gateway-costs](gateway-costs.md) |
 | **Speed: disks and memory** | [shared-disk](shared-disk.md), [logs-go-first](logs-go-first.md), [smaller-logs](smaller-logs.md), [memory-outside-the-heap](memory-outside-the-heap.md), [sizing-memory](sizing-memory.md) |
 | **Speed through faults** | [cold-successors](cold-successors.md), [a-cold-successor](a-cold-successor.md), [the-successor-comes-first](the-successor-comes-first.md), [tail-after-overtaking](tail-after-overtaking.md), [leaving-a-gateway](leaving-a-gateway.md) |
-| **Overload** | [overload](overload.md), [admission](admission.md), [starvation](starvation.md), [waiting-for-the-slowest](waiting-for-the-slowest.md), [one-flow-controller](one-flow-controller.md), [refusals-that-feed-themselves](refusals-that-feed-themselves.md), [a-rating-that-is-too-high](a-rating-that-is-too-high.md), [replies-that-fill-the-links](replies-that-fill-the-links.md), [hostile-users](hostile-users.md) |
+| **Overload** | [overload](overload.md), [admission](admission.md), [starvation](starvation.md), [waiting-for-the-slowest](waiting-for-the-slowest.md), [one-flow-controller](one-flow-controller.md), [refusals-that-feed-themselves](refusals-that-feed-themselves.md), [a-rating-that-is-too-high](a-rating-that-is-too-high.md), [one-brake](one-brake.md), [replies-that-fill-the-links](replies-that-fill-the-links.md), [hostile-users](hostile-users.md) |
 | **Scale** | [full-size](full-size.md), [earlier-scale](earlier-scale.md), [the-stand-in](the-stand-in.md), [sowing](sowing.md), [machines-without-a-node](machines-without-a-node.md), [many-connections](many-connections.md), [dialling-on-use](dialling-on-use.md), [idle-watchers](idle-watchers.md) |
 | **The specification** | [specification](specification.md), [rules-2](rules-2.md), [specification-2](specification-2.md), [moving-to-specification-2](moving-to-specification-2.md), [unlisted-links](unlisted-links.md), [every-link-listed](every-link-listed.md), [moving-to-rules-5](moving-to-rules-5.md), [rules-6](rules-6.md), [moving-to-rules-6](moving-to-rules-6.md), [rules-7](rules-7.md), [rules-8](rules-8.md), [far-cursors](far-cursors.md) |
 | **The variants** | [independence](independence.md), [variant-names](variant-names.md), [testing-plans-and-views](testing-plans-and-views.md), [variant-lsm](variant-lsm.md), [variant-btree](variant-btree.md), [variant-isam](variant-isam.md), [variant-pagelog](variant-pagelog.md), [first-variant-pebble](first-variant-pebble.md), [first-variant-bolt](first-variant-bolt.md), [first-variant-sqlite](first-variant-sqlite.md), [first-variant-badger](first-variant-badger.md) |

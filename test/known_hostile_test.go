@@ -16,10 +16,10 @@ import (
 	"ledgerline/meta"
 )
 
-// The slow holder can do two thirds of the rated price in these writes. That is far more than the crowd gets while its loan lasts.
+// The slow holder can do two thirds of the rated price in these writes.
 func TestALongFloodCostsASlowHolderNoSeat(t *testing.T) { floodSlowHolder(t, 350*time.Microsecond) }
 
-// This one can do a quarter, which is more than that too. But it is seconds behind before the flood has been slowed.
+// This one can do a quarter, and is seconds behind before the flood has been slowed.
 func TestASuddenFloodCostsASlowHolderNoSeat(t *testing.T) { floodSlowHolder(t, time.Millisecond) }
 
 // floodSlowHolder has twelve users write as fast as they may, while each write takes one holder so much longer.

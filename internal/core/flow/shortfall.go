@@ -3,9 +3,12 @@ package flow
 import "ledgerline/internal/core/node"
 
 const (
-	// Each sign of a shortfall is believed for a second more than it has lasted, up to mostShortfall.
+	// Each sign of a shortfall is believed for a second and beliefDelays more than it has lasted, up to mostShortfall. The next takes some delays to find.
+	beliefDelays  = 8
 	mostShortfall = 8 * node.Second
-	onsetTicks    = 3 * node.Second
+	// The share that is always left grows to its full size over onsetTicks, from onsetShare of that.
+	onsetShare = 0.25
+	onsetTicks = 3 * node.Second
 	// Seats that do under 1/stallFactor of what they lately did may only be stalling, and have a second to recover.
 	stallFactor = 1.2
 	// Seats that do nearly the rating may be working off a fault, and their clients would rather wait than be refused.
@@ -32,7 +35,7 @@ func (s *shortfall) holds() bool { return s.left > 0 }
 
 // sure is the pace that a share is taken of. It starts low, since what was done at the full pace during the doubt counts towards that share.
 func (s *shortfall) sure() float64 {
-	return s.pace * min(max(float64(s.lasted)/float64(onsetTicks), 0.25), 1)
+	return s.pace * min(max(float64(s.lasted)/float64(onsetTicks), onsetShare), 1)
 }
 
 // tick is told whether a liar could be the cause of the pace, and whether refusals are near.
@@ -49,7 +52,7 @@ func (s *shortfall) tick(w *window, rated float64, blind, hurt bool) {
 	}
 	if s.isShown(w, enough, blind) {
 		s.pace = w.pace
-		s.left = min(node.Second+s.lasted+8*w.delay, mostShortfall)
+		s.left = min(node.Second+s.lasted+beliefDelays*w.delay, mostShortfall)
 		s.lasted = max(s.lasted, 1)
 	}
 }
