@@ -120,7 +120,7 @@ type third struct {
 }
 
 func (t *third) tick(w *window, done float64, omission node.Ticks) {
-	t.pace += (max(done-t.done, 0) - t.pace) / float64(max(trailTicks, w.delay))
+	t.pace += (max(done-t.done, 0) - t.pace) / float64(max(trailTicks, 4*w.delay))
 	// Reads make it seem to go back by up to a window. Any more is another executor.
 	t.done = min(max(done, t.done), done+w.size())
 	t.meanOmission += (float64(omission) - t.meanOmission) / float64(node.Second)

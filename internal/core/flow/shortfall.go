@@ -4,7 +4,7 @@ import "ledgerline/internal/core/node"
 
 const (
 	// Each sign of a shortfall is believed for a second and beliefDelays more than it has lasted, up to mostShortfall. The next takes some delays to find.
-	beliefDelays  = 8
+	beliefDelays  = 20
 	mostShortfall = 8 * node.Second
 	// The share that is always left grows to its full size over onsetTicks, from onsetShare of that.
 	onsetShare = 0.25

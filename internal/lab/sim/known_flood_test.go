@@ -12,15 +12,23 @@ import (
 
 // F2g: see journal/rare-failures.md.
 func TestAnOverloadOnSlowDisksCostsASlowerHolderNoSeat(t *testing.T) {
-	stage(t, func(c cast) {
+	t.Parallel()
+	plot := func(c cast) {
 		const span, write = 9 * time.Second, 200 * time.Microsecond
-		c.cell.RatedLoad = 32_000
 		c.set(fault.Setting{Kind: fault.SlowWrites, Span: write}, span, c.seats[:2]...)
 		c.set(fault.Setting{Kind: fault.SlowWrites, Span: 2 * write}, span, c.seats[2])
 		c.set(fault.Setting{Kind: fault.SlowSyncs, Span: 100 * time.Millisecond}, 7*time.Second, c.sites...)
 		c.offer("flood", 20_000, 7*time.Second)
 		c.runUntil(c.now + span)
-	})
+	}
+	for seed := range *plotSeeds {
+		// A leader reads the rating when it is elected.
+		w := newWorld(seed, plotTrace(t))
+		w.rated = 32_000
+		if _, err := w.simulate(staged(plot)); err != nil {
+			t.Error(err)
+		}
+	}
 }
 
 // F2h: see journal/replies-that-fill-the-links.md.
