@@ -108,9 +108,20 @@ func TestAMoveThatFailsItsTrialIsGivenUpForAWhile(t *testing.T) {
 
 func TestAStarvedCellRacesADraggingHolderOnAnotherMachine(t *testing.T) {
 	c := spread("a1@p b1@q c1@r d1@s")
-	c.obey(t, "c1: become trailing", "starve", "run 12s")
+	c.obey(t, "run 2s", "c1: become trailing", "starve", "run 3s")
 	if !c.state.Holds("d1") {
 		t.Error(c.status())
+	}
+}
+
+// The brake keeps both from falling behind, and the warden shows nothing.
+func TestAStarvedCellMovesEachSeatThatTrailsAndNoneToItsEqual(t *testing.T) {
+	for trailing, moves := range map[string]uint64{"b1 c1": 2, "c": 0, "*": 0} {
+		c := spread("a1@p b1@q c1@r a2@s b2@t c2@u")
+		c.obey(t, "run 2s", trailing+": become trailing", "starve", "run 7s")
+		if c.state.Counters.Rotations != moves || len(c.state.Ejections) > 0 {
+			t.Errorf("while %s trail, there were %d moves: %s", trailing, c.state.Counters.Rotations, c.status())
+		}
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 // Any less will do if its monitor misses ticks too.
 const (
 	slowFactor    = 3
-	leastSlowness = 10 * time.Millisecond
+	leastSlowness = 5 * time.Millisecond
 )
 
 // SlowMachine reports whether a machine with executors is measured slow beside the others, by its warden or by its monitor.

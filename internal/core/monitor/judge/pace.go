@@ -3,6 +3,7 @@ package judge
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"ledgerline/internal/core/node"
 )
@@ -57,6 +58,7 @@ func (j *Judge) followPace(t *tenure) {
 	p := &t.pace
 	backlog := j.votes.backlogAfter(t.voted, j.now)
 	noteLeast(p.lags[:], max(backlog.Age-j.Unsettled().Age, 0), j.now)
+	t.Lag += (backlog.Age.Duration() - t.Lag) / time.Duration(node.Second)
 	noteLeast(p.costs[:], backlog.Cost, j.now)
 	noteLeast(p.ordered[:], j.votes.cost, j.now)
 

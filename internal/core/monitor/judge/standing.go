@@ -70,6 +70,8 @@ type Standing struct {
 	Silence node.Ticks
 	// Drag is how old its oldest omission has lately been, on average, while the cell waited.
 	Drag time.Duration
+	// Lag is how old its backlog has been in about the last second.
+	Lag time.Duration
 	// Once it has had its trial, it KeepsPace, or Lags, or for a moment does neither. See pace.go.
 	KeepsPace, Lags bool
 	// These are when it last lagged, was last behind but catching up, and as a holder last lagged together with another variant, or 0.

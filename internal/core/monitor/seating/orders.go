@@ -15,11 +15,6 @@ const (
 	orderTicks = 20 * node.Second
 	// reviewTicks is the least time between searches for an upgrade or a safer seating.
 	reviewTicks = node.Second
-	// A holder with more drag than heavyDrag runs a race against the variant in reserve, for at least raceTicks.
-	heavyDrag = 80 * time.Millisecond
-	raceTicks = 7 * node.Second
-	// A race, or a move that fails, costs processor time. So the rest after each is twice the last, up to maxRestDoublings times.
-	maxRestDoublings = 4
 )
 
 // orders have healthy holders leave, one at a time, each in exchange for a challenger:
@@ -33,9 +28,8 @@ type orders struct {
 	successor string
 	purpose   purpose
 
-	// No race begins before restUntil, and no seat is spread: the loser of a race would only get its seat back.
-	reviewAt, restUntil node.Ticks
-	rests               int
+	reviewAt node.Ticks
+	rests    [wire.SeatCount]rest
 }
 
 type purpose int
@@ -44,9 +38,8 @@ const (
 	relief purpose = iota
 	// After a rotation the holder is rebuilt.
 	rotation
-	// To spread the seats it leaves only if its successor keeps the pace.
+	// For the rest it leaves only if its successor passes a trial (trials.go).
 	spreading
-	// After a race it leaves only if its successor has proved the faster.
 	race
 )
 
@@ -107,7 +100,7 @@ func (d *draft) reviewOrders() {
 		case o.purpose == rotation:
 			d.scheduleRotation()
 		case o.purpose == spreading && lapsed:
-			d.rest()
+			d.rest(o.seat)
 		}
 		o.leaving = nil
 	}
@@ -137,18 +130,6 @@ func (d *draft) reviewOrders() {
 		o.reviewAt = d.now + reviewTicks
 		d.relieve()
 	}
-}
-
-// hasFailed reports whether an executor has had its trial as a challenger, and is far from keeping the pace.
-func (d *draft) hasFailed(executor string) bool {
-	place := d.state.SeatOf(executor)
-	return place >= 0 && d.judge.Standing(d.places[place]).Lags && !d.ready(d.places[place])
-}
-
-func (d *draft) rest() {
-	o := &d.orders
-	o.restUntil = d.now + orderTicks<<min(o.rests, maxRestDoublings)
-	o.rests++
 }
 
 // scheduleRotation draws the time of the next. That is committed, and stands until a rotation's order has ended, so no election puts it off.
@@ -223,56 +204,16 @@ func (d *draft) relieve() {
 			return
 		}
 	}
-	if d.judge.Voting() < wire.SeatCount || d.now < d.orders.restUntil {
-		return
+	if d.judge.Voting() == wire.SeatCount {
+		d.startTrial()
 	}
-	for seat, holder := range d.saferSeating() {
-		if holder != d.places[seat] {
-			d.order(seat, holder.Executor, spreading)
-			return
-		}
-	}
-	d.startRace()
 }
 
-// startRace tries the variant in reserve, if it has a clean record, against the holder that the cell waits
-// for most. Whether that one is slow or lies, the cell then need not wait for it long.
-func (d *draft) startRace() {
-	seat := 0
-	for other := range wire.SeatCount {
-		if d.drag(other) > d.drag(seat) {
-			seat = other
-		}
-	}
-	if d.drag(seat) < heavyDrag {
-		return
-	}
-	reserve := d.bestStandby(seat, func(member node.Member) bool {
-		// A starved machine has no processor time for a race.
-		crowded := d.judge.Starved() && d.machineOf(member.ID) == d.machineOf(d.places[seat].Executor)
-		return d.distrust(seat, member.Variant) == unblemished && d.judge.Current(member.ID) && !crowded && d.seemsSound(member.ID)
-	})
-	if reserve == nil {
-		return
-	}
-	d.order(seat, reserve.Executor, race)
-	d.rest()
-}
-
-func (d *draft) drag(seat int) time.Duration { return d.judge.Standing(d.places[seat]).Drag }
-
-// succeeds reports whether a ready challenger may now take a seat by an order. To win
-// a race it must have had under half the holder's drag over the same rounds.
+// succeeds reports whether a ready challenger may now take a seat by an order.
 func (d *draft) succeeds(seat int, replacement *wire.Seat) bool {
-	holder, standing := d.places[seat], d.judge.Standing(replacement)
-	switch {
-	case !d.orders.concerns(holder) || d.state.Doubts(holder.Executor):
-	case d.orders.purpose == race:
-		return d.now-standing.Since >= raceTicks && d.drag(seat) >= max(2*standing.Drag, heavyDrag)
-	case d.orders.purpose == spreading && (!standing.KeepsPace || standing.OverdueTicks > 0 || d.onSlowMachine(replacement.Executor)):
-		return false
-	}
-	return d.relieves(seat, replacement.Executor)
+	holder := d.places[seat]
+	onTrial := d.orders.concerns(holder) && d.orders.purpose >= spreading && !d.state.Doubts(holder.Executor)
+	return d.relieves(seat, replacement.Executor) && (!onTrial || d.passesTrial(replacement, holder))
 }
 
 // CheckReplaceable says why an operator may not eject an executor now.
