@@ -114,6 +114,14 @@ func TestAStarvedCellRacesADraggingHolderOnAnotherMachine(t *testing.T) {
 	}
 }
 
+func TestAStarvedCellRacesTheChallengerThatItHas(t *testing.T) {
+	c := spread("a1@p b1@q c1@r d1@s d2@t")
+	c.obey(t, "run 2s", "c1: become mute", "run 700ms", "c1: become honest", "run 2s", "c1: become trailing", "starve", "run 1500ms")
+	if !c.state.Holds("d1") {
+		t.Error(c.status())
+	}
+}
+
 // The brake keeps both from falling behind, and the warden shows nothing.
 func TestAStarvedCellMovesEachSeatThatTrailsAndNoneToItsEqual(t *testing.T) {
 	for trailing, moves := range map[string]uint64{"b1 c1": 2, "c": 0, "*": 0} {

@@ -1,6 +1,7 @@
 package seating
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -71,17 +72,22 @@ func (d *draft) outruns(named, holder *wire.Seat) bool {
 // racer returns a standby of the variant in reserve, if that has a clean record. A starved cell
 // has no processor time for a race on the holder's machine, and on another it tries any variant.
 func (d *draft) racer(seat int) *wire.Seat {
-	mayRace := func(member node.Member) bool {
-		crowded := d.judge.Starved() && d.machineOf(member.ID) == d.machineOf(d.places[seat].Executor)
-		return d.judge.Current(member.ID) && d.seemsSound(member.ID) && !crowded
+	mayRace := func(executor string) bool {
+		crowded := d.judge.Starved() && d.machineOf(executor) == d.machineOf(d.places[seat].Executor)
+		return d.judge.Current(executor) && d.seemsSound(executor) && !crowded
 	}
 	racer := d.bestStandby(seat, func(member node.Member) bool {
-		return mayRace(member) && d.distrust(seat, member.Variant) == unblemished
+		return mayRace(member.ID) && d.distrust(seat, member.Variant) == unblemished
 	})
-	if racer == nil && d.judge.Starved() {
-		return d.bestStandby(seat, mayRace)
+	if !d.judge.Starved() {
+		return racer
 	}
-	return racer
+	for _, challenger := range d.challengers(seat) {
+		if d.ready(challenger) && mayRace(challenger.Executor) {
+			return challenger // it is warm already
+		}
+	}
+	return cmp.Or(racer, d.bestStandby(seat, func(member node.Member) bool { return mayRace(member.ID) }))
 }
 
 // passesTrial compares a racer with its holder over the same rounds.

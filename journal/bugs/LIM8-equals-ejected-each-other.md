@@ -1,0 +1,17 @@
+# LIM8, FUL4: executors that were paused alike ejected each other
+
+**Found by** a review of the design, and independent testing of the limits on 1270936f.
+
+**How it showed.** With each executor paused for 0.9 s in every 6.3, eight or nine were ejected in a minute.
+
+**Cause.** A holder's lapses added up over a long time, and its challenger had to be good for only 1.5 s. A standby's pauses were on no record.
+
+**Fix.** The census keeps each executor's recent silences, in a seat or not. A holder's lapses are excused up to three times those of the median executor of the other variants. One unbroken lapse of 2 s has no excuse.
+To open a store counts as a silence, so this also replaces the rule for holders that reopen, with its four constants.
+
+To compare with the challenger alone was rejected on paper: with pauses at random, the difference of two records soon passes any bound that a liar may be given.
+
+**Cost.** While most executors stall, a liar that lapses in fits keeps its seat longer: under 12 s beside the pauses above. One that stays behind is overtaken as before.
+A monitor that was itself cut off has seen everybody silent, and excuses up to 6 s more for a while.
+
+**Tests.** `control.TestExecutorsThatArePausedAlikeEjectNobody`, `TestTheOthersPausesAreNoLastingShelter` and `TestALiarsOwnPausesAreNoExcuse`.
