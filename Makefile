@@ -145,6 +145,7 @@ simulate:
 	go run ./cmd/ledgerline-lab simulate --seeds $(SEEDS) --machines
 	go run ./cmd/ledgerline-lab simulate --seeds $(SEEDS) --more-monitors
 	go run ./cmd/ledgerline-lab simulate --seeds $(SEEDS) --ruses
+	go run ./cmd/ledgerline-lab simulate --seeds 3 --slow .
 
 # Plants each bug of internal/lab/mutants/testdata whose name matches MUTANTS, AT_ONCE at a
 # time, and demands that a test catch it.
