@@ -51,6 +51,10 @@ func SlowCases() []SlowCase {
 		{Name: "three/nobody/sound", plot: func(r *slowRun) { r.pass(slowSpan) }},
 		{Name: "apart/nobody/sound", apart: true, plot: func(r *slowRun) { r.pass(slowSpan) }},
 		{Name: "three/executors/paused-alike", faults: 3 * executorCount, plot: (*slowRun).pauseAlike},
+		{Name: "three/seat/mild", rated: slowLoad, faults: 1, plot: mildly(0.78)},
+		{Name: "apart/seat/mild", apart: true, rated: slowLoad, faults: 1, plot: mildly(0.78)},
+		{Name: "apart/two-seats/mild-and-enough", apart: true, rated: slowLoad, faults: 2, plot: mildly(0.78, 1.1)},
+		{Name: "apart/two-seats/mild-and-short", apart: true, rated: slowLoad, faults: 2, plot: mildly(0.78, 0.92)},
 	}
 	add := func(c SlowCase, plot func(*slowRun, slowness), only ...string) {
 		for _, how := range slownesses {
@@ -69,6 +73,7 @@ func SlowCases() []SlowCase {
 		}
 	}
 	add(SlowCase{Name: "three/seats-machine"}, slowing((*slowRun).holderAwayFromLeader))
+	add(SlowCase{Name: "three/reserves-machine"}, slowing((*slowRun).reserveAwayFromLeader), "cpu3", "cpu7", "disk50")
 	add(SlowCase{Name: "three/leaders-machine"}, slowing((*slowRun).leader))
 	add(SlowCase{Name: "apart/seat", apart: true}, slowing((*slowRun).holderAwayFromLeader))
 	add(SlowCase{Name: "apart/leader", apart: true}, slowing((*slowRun).leader))
@@ -116,12 +121,30 @@ func (r *slowRun) standby() *site {
 	return r.prefer(r.sitesOf(node.Executor), func(s *site) bool { return !r.isNamed(s) })
 }
 
-// reserve is a challenger, or else any copy of the variant that has no seat.
-func (r *slowRun) reserve() *site {
-	unseated := slices.DeleteFunc(r.sitesOf(node.Executor), func(s *site) bool {
+// unseated returns the copies of the variant that has no seat.
+func (r *slowRun) unseated() []*site {
+	return slices.DeleteFunc(r.sitesOf(node.Executor), func(s *site) bool {
 		return slices.ContainsFunc(r.holders(), func(holder *site) bool { return holder.Variant == s.Variant })
 	})
-	return r.prefer(unseated, r.isNamed)
+}
+
+// reserve is one that is a challenger, if any is.
+func (r *slowRun) reserve() *site { return r.prefer(r.unseated(), r.isNamed) }
+
+func (r *slowRun) reserveAwayFromLeader() *site {
+	return r.prefer(r.unseated(), func(s *site) bool { return s.machine != r.leader().machine })
+}
+
+// mildly leaves each of some holders' machines the speed for about a part of the load, as a virtual machine's host does.
+func mildly(parts ...float64) func(*slowRun) {
+	return func(r *slowRun) {
+		for _, part := range parts {
+			holder := r.prefer(r.holders(), func(s *site) bool { return !s.isSlowAt(r.now, 0) })
+			part += 0.15 * (r.random.Float64() - 0.5)
+			r.slowDown(slowness{processor: 1 / (part * r.busy), slice: 3 * r.slice}, slowSpan, holder.machine.sites()...)
+		}
+		r.pass(slowSpan)
+	}
 }
 
 // pauseAlike pauses each executor for 0.9 s in every 6.3, at a time of its own.

@@ -64,5 +64,5 @@ func (how slowness) impose(degree float64, sites []*site) {
 }
 
 func (how slowness) String() string {
-	return fmt.Sprintf("(processor 1/%v in slices of %v, disk 1/%v, link 1/%v)", max(how.processor, 1), how.slice, max(how.disk, 1), max(how.link, 1))
+	return fmt.Sprintf("(processor 1/%.3g in slices of %v, disk 1/%v, link 1/%v)", max(how.processor, 1), how.slice, max(how.disk, 1), max(how.link, 1))
 }
