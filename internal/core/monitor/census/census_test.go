@@ -52,7 +52,7 @@ func TestAWardenThatRestartsIsTimedAfresh(t *testing.T) {
 	c := New()
 	for life := range time.Duration(2) {
 		c.Link(&node.Peer{ID: "w1"}, true)
-		for i := range time.Duration(timedReports) {
+		for i := range time.Duration(2 * timedReports) {
 			report := &wire.Processes{AskedAt: int64(i * time.Second), Processes: []*wire.Process{{Id: "e1"}}}
 			c.Watch(report)
 			c.Time("w1", report, life*time.Hour+i*time.Second)

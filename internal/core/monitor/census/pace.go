@@ -30,8 +30,6 @@ type punctuality struct {
 	quickest, timedAt time.Duration
 	delays            [timedReports]time.Duration
 	count             int
-	// delay is what a quarter of them reach, so that one pause shows nothing.
-	delay time.Duration
 }
 
 // Time notes when a warden's report came, by the monitor's monotonic clock.
@@ -45,12 +43,14 @@ func (c *Census) Time(warden string, report *wire.Processes, now time.Duration) 
 	p.timedAt = now
 	p.delays[p.count%timedReports] = took - p.quickest
 	p.count++
-	sorted := p.delays
+	var sorted [timedReports]time.Duration
+	if p.count >= 2*timedReports { // at first it is busy with starting its nodes
+		sorted = p.delays
+	}
 	slices.Sort(sorted[:])
-	p.delay = sorted[timedReports*3/4]
 	for _, process := range report.Processes {
 		if e := c.Of(process.Id); e.Process == process {
-			e.delay = p.delay
+			e.delay = sorted[timedReports*3/4] // one pause shows nothing
 		}
 	}
 }

@@ -138,7 +138,7 @@ func TestTwoSeatsOnASlowMachineDoNotHoldUpTheCell(t *testing.T) {
 	for delay, moved := range map[time.Duration]bool{0: false, 30 * time.Millisecond: true} {
 		c := spread("a1@x b1@x c1@y a2@y b2@y")
 		c.delayWarden("x", delay)
-		c.obey(t, "run 1s", "a1 b1: become trailing", "run 500ms")
+		c.obey(t, "run 2s", "a1 b1: become trailing", "run 500ms")
 		if c.state.Holds("a2") != moved || c.state.Holds("b2") != moved || c.judge.Voting() < wire.SeatCount {
 			t.Errorf("with a delay of %v on x: %s", delay, c.status())
 		}
