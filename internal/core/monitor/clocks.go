@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"ledgerline/internal/core/monitor/clock"
-	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 )
 
@@ -36,21 +35,12 @@ func (l *leader) readClock(monitor int, reading *wire.Reading) {
 	})
 }
 
-// probeClocks advances lease time by the last readings, and asks for the next.
-func (l *leader) probeClocks() {
-	if l.state.Round == 0 {
-		l.doors.expectNobody()
-	}
-	l.clock.Miss(l.env.Missed())
-	l.askClocks(l.acceptsRenewals())
-}
-
-// hurryClocks is that between two ticks, and so moves no lease time. A new leader can order nothing until
+// hurryClocks is probeClocks between two ticks, and so moves no lease time. A new leader can order nothing until
 // it has asked and been answered, and all of the cell's requests would wait two ticks for that.
 func (l *leader) hurryClocks() { l.askClocks(false) }
 
 func (l *leader) askClocks(leaseTimeRuns bool) {
-	serial := l.clock.Tick(leaseTimeRuns, l.fitness.Distance().Furthest.Duration())
+	serial := l.clock.Tick(leaseTimeRuns, l.probeTrip())
 	l.readClock(0, l.answerProbe(l.probeFor(0, serial)))
 	for i, peer := range l.peers() {
 		l.env.Send(peer, &wire.Message{Body: &wire.Message_ClockProbe{ClockProbe: l.probeFor(1+i, serial)}})
@@ -149,19 +139,6 @@ func (l *leader) clockAlarms() []string {
 	}
 	return []string{fmt.Sprintf("writes are refused, since the cell's time may be behind and would cut retention short: the cell says %s, %s. %s",
 		toTheMinute(time.Unix(0, l.state.WallTime)), l.describeClocks(), remedy)}
-}
-
-// acceptsRenewals reports whether a holder could renew its lease now. While
-// none can, lease time stands still.
-func (l *leader) acceptsRenewals() bool {
-	admitted := !l.lacksMajority() && l.gate.AdmitsRenewals()
-	return l.doors.areOpen() && admitted && (!l.stalled() || l.plods()) && l.check.Passed()
-}
-
-// plods reports whether rounds go on being committed at the pace of a slow disk. They overlap, so
-// the oldest is then always old. If that disk hangs, the time of one more commit is charged to leases.
-func (l *leader) plods() bool {
-	return l.fitness.SomeDiskIsSlow() && l.ticks-l.committedAt <= stallTicks+min(l.commitTook, node.Second)
 }
 
 // takeReading takes a follower's clock.

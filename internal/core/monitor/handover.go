@@ -32,7 +32,7 @@ type offers struct {
 // It goes by Raft's own state: one whose disk hangs can win an election, and never apply an entry.
 func (m *Monitor) compareMonitors() {
 	r := m.replica
-	own := fitness.Condition{Missed: m.env.Missed(), DiskWait: r.diskWait(), Abstains: r.raft == nil, Leads: r.leads()}
+	own := fitness.Condition{Missed: m.env.Missed(), Delay: r.watch.Longest(), DiskWait: r.diskWait(), Abstains: r.raft == nil, Leads: r.leads()}
 	m.ping(m.fitness.Tick(own, m.state.Seats))
 	for _, id := range m.cell.Monitors {
 		m.census.Of(id).Slow = m.fitness.HasSlowDisk(id)

@@ -327,6 +327,8 @@ func (m *Monitor) Link(peer *node.Peer, up bool) {
 		m.wardens = append(m.wardens, peer.ID)
 	case peer.Kind == node.Monitor && !up:
 		m.replica.lost(m.idOf(peer.ID))
+	case peer.Kind == node.Gateway && !up:
+		m.doors.expectCrowd()
 	}
 	if m.leader != nil {
 		m.leader.link(peer, up)

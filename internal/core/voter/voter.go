@@ -68,6 +68,8 @@ type Recipient interface {
 type Voter struct {
 	// Closed tells the monitors that no client can renew through this gateway any more.
 	Closed bool
+	// Queueing tells them that many clients wait for their handshakes.
+	Queueing bool
 	// Cells is how many its gateway tells clients of. The leader serves none that tells of too few.
 	Cells uint32
 
@@ -251,7 +253,7 @@ func (v *Voter) Receive(from *node.Peer, m *wire.Message) {
 		v.refused(from.ID, body.Refusal)
 	case *wire.Message_Ping:
 		echo := body.Ping.Echo()
-		echo.GetEcho().Closed = v.Closed
+		echo.GetEcho().Closed, echo.GetEcho().Queueing = v.Closed, v.Queueing
 		v.env.Send(from.ID, echo)
 	case *wire.Message_Alarm:
 		v.alarmed(from.ID, body.Alarm)

@@ -6932,7 +6932,9 @@ type Echo struct {
 	// As in the Ping.
 	SentAt int64 `protobuf:"varint,1,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
 	// The gateway is about to end, and takes no more requests.
-	Closed        bool `protobuf:"varint,2,opt,name=closed,proto3" json:"closed,omitempty"`
+	Closed bool `protobuf:"varint,2,opt,name=closed,proto3" json:"closed,omitempty"`
+	// Many clients wait for their handshakes with the gateway. 0.7.0 does not say.
+	Queueing      bool `protobuf:"varint,3,opt,name=queueing,proto3" json:"queueing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6981,6 +6983,13 @@ func (x *Echo) GetClosed() bool {
 	return false
 }
 
+func (x *Echo) GetQueueing() bool {
+	if x != nil {
+		return x.Queueing
+	}
+	return false
+}
+
 // Fitness is what a monitor knows of how well it could lead.
 type Fitness struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -6995,7 +7004,9 @@ type Fitness struct {
 	// Only from a leader.
 	Headway *Headway `protobuf:"bytes,5,opt,name=headway,proto3" json:"headway,omitempty"`
 	// How many of the last 2 s of ticks it has missed, or would as the leader. 0.7.0 does not say.
-	Missed        int64 `protobuf:"varint,6,opt,name=missed,proto3" json:"missed,omitempty"`
+	Missed int64 `protobuf:"varint,6,opt,name=missed,proto3" json:"missed,omitempty"`
+	// In ticks: the longest stall or silence that it has lately seen end by itself. 0.7.0 does not say.
+	Delay         int64 `protobuf:"varint,7,opt,name=delay,proto3" json:"delay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7068,6 +7079,13 @@ func (x *Fitness) GetHeadway() *Headway {
 func (x *Fitness) GetMissed() int64 {
 	if x != nil {
 		return x.Missed
+	}
+	return 0
+}
+
+func (x *Fitness) GetDelay() int64 {
+	if x != nil {
+		return x.Delay
 	}
 	return 0
 }
@@ -9798,17 +9816,19 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x06gained\x18\xc8\x05 \x01(\x03R\x06gainedJ\x04\b\x04\x10\x05J\x06\b\x8f\x02\x10\x90\x02\"S\n" +
 	"\x04Ping\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x122\n" +
-	"\afitness\x18\x02 \x01(\v2\x18.ledgerline.wire.FitnessR\afitness\"7\n" +
+	"\afitness\x18\x02 \x01(\v2\x18.ledgerline.wire.FitnessR\afitness\"S\n" +
 	"\x04Echo\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x16\n" +
-	"\x06closed\x18\x02 \x01(\bR\x06closed\"\xc4\x01\n" +
+	"\x06closed\x18\x02 \x01(\bR\x06closed\x12\x1a\n" +
+	"\bqueueing\x18\x03 \x01(\bR\bqueueing\"\xda\x01\n" +
 	"\aFitness\x12\x18\n" +
 	"\areaches\x18\x01 \x03(\tR\areaches\x12\x1b\n" +
 	"\tdisk_wait\x18\x02 \x01(\x03R\bdiskWait\x12\x1a\n" +
 	"\babstains\x18\x03 \x01(\bR\babstains\x12\x1a\n" +
 	"\bunserved\x18\x04 \x01(\bR\bunserved\x122\n" +
 	"\aheadway\x18\x05 \x01(\v2\x18.ledgerline.wire.HeadwayR\aheadway\x12\x16\n" +
-	"\x06missed\x18\x06 \x01(\x03R\x06missed\"l\n" +
+	"\x06missed\x18\x06 \x01(\x03R\x06missed\x12\x14\n" +
+	"\x05delay\x18\a \x01(\x03R\x05delay\"l\n" +
 	"\aHeadway\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x18\n" +

@@ -57,6 +57,13 @@ func (c *capacity) endHandshake() {
 	c.shaking--
 }
 
+// hasQueue reports whether more handshakes are under way than get their turns at once.
+func (c *capacity) hasQueue() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.shaking > handshakeBurst
+}
+
 // establish counts a connection, and reports whether it has made the gateway crowded.
 func (c *capacity) establish() (crowds bool) {
 	c.mu.Lock()

@@ -37,7 +37,7 @@ const (
 	tickLead = 20 * time.Millisecond
 	maxLead  = 1250 * time.Millisecond
 
-	// maxMadeUp is the most that the stamp makes up for ticks that were missed in a row. So
+	// maxMadeUp is the most that the stamp makes up for ticks that were missed in a row, unless told of spare time. So
 	// it gains no more than leeway on a write that was dated meanwhile, as it may anyway.
 	maxMadeUp = leeway - node.Tick
 
@@ -195,8 +195,11 @@ func (c *Clock) Read(monitor int, serial uint64, reading Reading) {
 }
 
 // Miss says how many ticks were left out before the next. A busy leader misses a few all the time, which would
-// stretch leases where monitors are far apart. A stall is not made up, or files in vaults would settle early.
-func (c *Clock) Miss(ticks node.Ticks) { c.madeUp = min(ticks.Duration(), maxMadeUp) }
+// stretch leases where monitors are far apart. A stall is made up only by the spare time, which must
+// all have passed since the stamp last dated a round. Otherwise files in vaults would settle early.
+func (c *Clock) Miss(ticks node.Ticks, spare time.Duration) {
+	c.madeUp = min(ticks.Duration(), maxMadeUp+max(spare, 0))
+}
 
 // Tick follows the answers that have come, and returns the serial of a probe to send. Lease
 // time moves only if running is set. The round trip decides its pace, and never its safety.

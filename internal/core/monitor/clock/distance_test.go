@@ -56,7 +56,7 @@ func (s *spread) tick(after time.Duration, running bool) {
 		}
 		return a.arrivesAt <= s.now
 	})
-	s.clock.Miss(node.Ticks(s.now/tick - (s.now-after)/tick - 1))
+	s.clock.Miss(node.Ticks(s.now/tick-(s.now-after)/tick-1), 0)
 	serial := s.clock.Tick(running, s.roundTrip)
 	for monitor := range s.monitors {
 		var out, back time.Duration
@@ -205,7 +205,7 @@ func TestAStallOfTheLeaderSettlesNoFileEarly(t *testing.T) {
 	// A write is dated as the leader comes back, before its first tick. The probe that waited tells of a long round trip.
 	w.now += stall
 	changedAt, since := w.now, w.lease()
-	w.clock.Miss(node.Ticks(stall / tick))
+	w.clock.Miss(node.Ticks(stall/tick), 0)
 	for range 10 {
 		for monitor := range 3 {
 			w.clock.Read(monitor, w.serial, Reading{Monotonic: w.now, Wall: epoch + int64(w.now)})

@@ -12,6 +12,8 @@ import (
 	"cmp"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 )
@@ -104,8 +106,8 @@ func (t *Table) of(id string) *monitor {
 
 // Condition is this monitor's own, at a tick.
 type Condition struct {
-	// Missed is as in node.Env.
-	Missed, DiskWait node.Ticks
+	// Missed is as in node.Env, and Delay as in wire.Fitness.
+	Missed, Delay, DiskWait node.Ticks
 	// Abstains says that it has no vote.
 	Abstains, Leads bool
 }
@@ -114,13 +116,13 @@ type Condition struct {
 func (t *Table) Tick(c Condition, seats []*wire.Seat) (due []string) {
 	t.ticks++
 	before := t.stalls.now
-	t.stalls.tick(c.Missed)
+	t.stalls.tick(t.ticks, c.Missed)
 	isTimeFor := func(period node.Ticks) bool { return t.stalls.now/period > before/period }
 	if !isTimeFor(reviewTicks) {
 		return nil
 	}
 	others := t.gatewaysAndExecutors()
-	own := &wire.Fitness{DiskWait: int64(c.DiskWait), Abstains: c.Abstains, Missed: int64(t.stalls.expected(c.Leads))}
+	own := &wire.Fitness{DiskWait: int64(c.DiskWait), Abstains: c.Abstains, Missed: int64(t.stalls.expected(c.Leads)), Delay: int64(c.Delay)}
 	for _, id := range others {
 		echoedAt, echoed := t.echoedAt[id]
 		if echoed && t.ticks-echoedAt <= reachTicks {
@@ -149,7 +151,8 @@ func (t *Table) gatewaysAndExecutors() []string {
 func (t *Table) Ping(to string, unserved bool, headway *wire.Headway) *wire.Ping {
 	ping := &wire.Ping{SentAt: int64(t.ticks)}
 	if own := t.of(t.self).report; own != nil && t.of(to) != nil {
-		ping.Fitness = &wire.Fitness{Reaches: own.Reaches, DiskWait: own.DiskWait, Abstains: own.Abstains, Missed: own.Missed, Unserved: unserved, Headway: headway}
+		ping.Fitness = proto.CloneOf(own)
+		ping.Fitness.Unserved, ping.Fitness.Headway = unserved, headway
 	}
 	return ping
 }

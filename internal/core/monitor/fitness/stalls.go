@@ -14,6 +14,8 @@ const (
 	stallWindow = 2 * node.Second
 	// slowMargin is how many more than another a monitor must miss to be slow.
 	slowMargin = stallWindow / 4
+	// leastStall is the shortest delay that lease time does not make up for anyway.
+	leastStall = 2 * node.Tenth / 5
 
 	// A machine that is quick enough for a follower may be too slow for a leader. So a monitor that gave way is held to what it
 	// missed as the leader, for a time that grows by heldFactor if that recurs. The lead then settles even if none can bear it.
@@ -31,11 +33,15 @@ type stalls struct {
 	gaveWayAt, asLeader, heldFor node.Ticks
 }
 
-type stall struct{ began, ended node.Ticks }
+type stall struct {
+	began, ended node.Ticks
+	// tick is the number of the one that followed it, among those that were not missed.
+	tick node.Ticks
+}
 
-func (s *stalls) tick(missed node.Ticks) {
+func (s *stalls) tick(number, missed node.Ticks) {
 	if missed > 0 {
-		s.recent = append(s.recent, stall{s.now, s.now + missed})
+		s.recent = append(s.recent, stall{s.now, s.now + missed, number})
 	}
 	s.now += missed + 1
 	s.recent = slices.DeleteFunc(s.recent, func(old stall) bool { return old.ended <= s.now-stallWindow })
@@ -75,6 +81,32 @@ func (t *Table) GiveWay() {
 
 // IsSlow reports whether a monitor misses many more ticks than another that can vote.
 func (t *Table) IsSlow(id string) bool { return t.of(id).defects&SlowMachine != 0 }
+
+// MissedIn returns how many ticks this monitor has lately missed since the one that it had so many before the latest.
+func (t *Table) MissedIn(ticks node.Ticks) (missed node.Ticks) {
+	for _, one := range t.stalls.recent {
+		if one.tick > t.ticks-ticks {
+			missed += one.ended - one.began
+		}
+	}
+	return missed
+}
+
+// SharedDelay is the longest delay that both this monitor and another have lately seen, so that no single clock has made it up.
+// It is 0 unless that is a stall, and more than a busy machine's usual delay.
+func (t *Table) SharedDelay() node.Ticks {
+	var others int64
+	for _, m := range t.monitors {
+		if m.id != t.self {
+			others = max(others, m.report.GetDelay())
+		}
+	}
+	shared := node.Ticks(min(others, t.of(t.self).report.GetDelay()))
+	if shared < leastStall {
+		return 0
+	}
+	return shared
+}
 
 // MissedShare is the part of its recent ticks that this monitor has missed.
 func (t *Table) MissedShare() float64 { return float64(t.stalls.missed()) / float64(stallWindow) }

@@ -61,10 +61,13 @@ func (t *Timeout) NoteFalseAlarm(delay node.Ticks) {
 	}
 }
 
+// Longest returns the longest delay that is remembered. It is under Most.
+func (t *Timeout) Longest() node.Ticks { return max(t.longest[0], t.longest[1]) }
+
 // Ticks returns the timeout, given the least that an election would take for its round trips and syncs.
 func (t *Timeout) Ticks(election node.Ticks) node.Ticks {
 	if t.ledFor < Probation {
 		return Most
 	}
-	return min(max(slack+2*max(t.longest[0], t.longest[1])+election, Least), Most)
+	return min(max(slack+2*t.Longest()+election, Least), Most)
 }
