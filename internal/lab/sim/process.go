@@ -48,6 +48,7 @@ type process struct {
 	missed node.Ticks
 	// flushAt is when the timer that its actor asked for fires.
 	flushAt time.Duration
+	loop
 }
 
 // spawn starts an instance at a site.
@@ -91,7 +92,10 @@ func (p *process) tickEvery(period time.Duration) {
 	var tick func()
 	handle := p.actor.Tick
 	tick = func() {
-		if p.pauses == 0 {
+		if p.w.hasCosts() {
+			p.ticksDue++
+			p.handle(func() {})
+		} else if p.pauses == 0 {
 			p.handle(handle)
 			p.missed = 0
 		} else {
@@ -111,6 +115,9 @@ func (p *process) after(delay time.Duration, run func()) { p.w.push(delay, p, ru
 func (p *process) handle(run func()) {
 	switch {
 	case p.dead:
+		return
+	case p.w.hasCosts():
+		p.gather(run)
 		return
 	case p.pauses > 0:
 		p.parked = append(p.parked, run)
@@ -194,6 +201,7 @@ func (p *process) Send(to string, m *wire.Message) {
 		return
 	}
 	far = p.copyOf(far)
+	p.spent += messageCost
 	if p.site.garbling > 0 {
 		m = p.garble(m)
 	}
