@@ -53,3 +53,18 @@ func TestADayAffordsOnlySoManyEras(t *testing.T) {
 		t.Error("they still count a day later")
 	}
 }
+
+func TestALogThatMissedALeapIsOfNoFormerLife(t *testing.T) {
+	s := Genesis()
+	s.roundIn(4, 0)
+	behind := s.Era()
+	s.Apply(&wire.Round{WallTime: s.WallTime + 1, LeapAt: 1}, nil)
+	s.NoteEra(4) // as for a leap in term 5
+	s.roundIn(5, 0)
+	if s.Postdates(behind) {
+		t.Error("a monitor that is only behind would be shut out")
+	}
+	if !s.Postdates(&wire.Era{Term: 5, Ended: behind.Ended}) {
+		t.Error("a former life that got as far as the leap's term would be let in")
+	}
+}

@@ -28,5 +28,9 @@ func (s *State) Postdates(last *wire.Era) bool {
 	if last == nil || len(s.Eras) == 0 || last.Term >= wire.LeastLife {
 		return false
 	}
-	return s.Eras[0].Term <= last.Term && s.Eras[0].Began > last.Ended
+	term := s.Eras[0].Term
+	if s.LeaptAt != 0 {
+		term++ // a leap's era has the term before its own, whose earlier rounds another log may end with
+	}
+	return term <= last.Term && s.Eras[0].Began > last.Ended
 }
