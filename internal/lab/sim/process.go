@@ -93,8 +93,7 @@ func (p *process) tickEvery(period time.Duration) {
 	handle := p.actor.Tick
 	tick = func() {
 		if p.w.hasCosts() {
-			p.ticksDue++
-			p.handle(func() {})
+			p.gatherTick()
 		} else if p.pauses == 0 {
 			p.handle(handle)
 			p.missed = 0
