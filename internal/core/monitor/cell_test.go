@@ -37,6 +37,7 @@ type cell struct {
 	// gatewayUnheard loses the gateway's echoes, though its links stay up.
 	gatewayUnheard bool
 	gatewayClosed  bool
+	gatewayQueues  bool
 	// gatewayRules, unless 0, are the last that the sender of those echoes has.
 	gatewayRules meta.Rules
 
@@ -164,7 +165,7 @@ func (c *cell) deliver(from *node.Peer, letter nodetest.Letter) {
 	case letter.To == gateway.ID && letter.GetPing() != nil:
 		if !c.gatewayUnheard {
 			echo := letter.GetPing().Echo()
-			echo.GetEcho().Closed = c.gatewayClosed
+			echo.GetEcho().Closed, echo.GetEcho().Queueing = c.gatewayClosed, c.gatewayQueues
 			sender := *gateway
 			sender.LastRules = c.gatewayRules
 			c.monitor(from.ID).Receive(&sender, echo)

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/lab/nodetest"
 	"ledgerline/meta"
 )
 
@@ -84,4 +85,87 @@ func TestAnOutageLongAfterAGatewaysStallsLeavesTimeToReconnect(t *testing.T) {
 	c.gatewayUnheard = true
 	c.roundsOf(node.Second)
 	c.expectTimeToReconnect()
+}
+
+// loseAGateway has the clients of a second gateway queue at the one that is left.
+func (c *cell) loseAGateway() {
+	for _, m := range c.monitors {
+		m.Link(nodetest.Peer("g2", node.Gateway), false)
+	}
+	c.gatewayQueues = true
+}
+
+func TestLeaseTimeStandsStillWhileALostGatewaysClientsQueue(t *testing.T) {
+	c := newCell(t)
+	c.loseAGateway()
+	if passed := c.leaseMillisIn(10 * node.Second); passed > 150 {
+		t.Errorf("%d ms of lease time passed while clients waited for their handshakes", passed)
+	}
+	c.gatewayQueues = false
+	if passed := c.leaseMillisIn(2 * node.Second); passed < 1400 {
+		t.Errorf("only %d ms of lease time passed in the next 2 s", passed)
+	}
+}
+
+func TestLeaseTimeStandsStillWhileARestartedCellsClientsQueue(t *testing.T) {
+	c := newCell(t)
+	c.gatewayQueues = true
+	c.cutPower()
+	if passed := c.leaseMillisIn(5 * node.Second); passed > 0 {
+		t.Errorf("%d ms of lease time passed while clients waited for their handshakes", passed)
+	}
+}
+
+func TestAFloodOfHandshakesStopsNoLeaseTime(t *testing.T) {
+	c := newCell(t)
+	c.gatewayQueues = true
+	if passed := c.leaseMillisIn(3 * node.Second); passed < 2900 {
+		t.Errorf("only %d ms of lease time passed in 3 s", passed)
+	}
+}
+
+func TestAQueueThatNeverEndsStopsLeaseTimeOnlyForAWhile(t *testing.T) {
+	c := newCell(t)
+	c.loseAGateway()
+	c.run(15 * node.Second)
+	var passed uint64
+	for range 10 {
+		c.loseAGateway()
+		passed += c.leaseMillisIn(node.Second)
+	}
+	if passed < 6000 {
+		t.Errorf("only %d ms of lease time passed in 10 s", passed)
+	}
+}
+
+func (c *cell) holdVotes(held bool) {
+	for _, e := range c.executors {
+		e.dawdles = held
+	}
+}
+
+func TestLeaseTimeStandsStillSoonAfterTheSeatsDo(t *testing.T) {
+	c := newCell(t)
+	for range 2 {
+		c.holdVotes(true)
+		if passed := c.leaseMillisIn(node.Second); passed > 210 {
+			t.Errorf("%d ms of lease time passed while no renewal was answered", passed)
+		}
+		c.holdVotes(false)
+		c.run(node.Tenth)
+	}
+}
+
+func TestLeaseTimeKeepsItsPaceWhileTheSeatsAnswerInFits(t *testing.T) {
+	c := newCell(t)
+	var passed uint64
+	for range 10 {
+		c.holdVotes(true)
+		passed += c.leaseMillisIn(5 * node.Tenth)
+		c.holdVotes(false)
+		c.run(1)
+	}
+	if passed < 4000 {
+		t.Errorf("only %d ms of lease time passed in 5 s", passed)
+	}
 }

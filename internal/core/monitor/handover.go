@@ -47,8 +47,7 @@ func (m *Monitor) compareMonitors() {
 	}
 	i := slices.IndexFunc(successors, func(id string) bool { return r.mayOffer(m.idOf(id)) })
 	if i >= 0 {
-		m.env.Log().Warn("handing the lead to a fitter monitor", "monitor", successors[i], "disk_wait", r.diskWait().Duration(), "missed_ticks", m.fitness.MissedShare())
-		m.fitness.GiveWay()
+		m.env.Log().Warn("handing the lead to a fitter monitor", "monitor", successors[i], "disk_wait", r.diskWait().Duration(), "slowness", m.fitness.Slowness().Duration())
 		r.handOver(m.idOf(successors[i]))
 	}
 }

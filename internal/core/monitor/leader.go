@@ -82,6 +82,7 @@ type leader struct {
 	// The last round was committed at committedAt, commitTook after its proposal.
 	committedAt, commitTook node.Ticks
 	lull                    lull
+	punctuality             punctuality
 	// wait is how long rounds have lately taken from their proposal to a majority.
 	wait time.Duration
 	// roundDue asks for a round, even an empty one.

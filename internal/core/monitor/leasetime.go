@@ -3,6 +3,7 @@ package monitor
 import (
 	"time"
 
+	"ledgerline/internal/core/monitor/fitness"
 	"ledgerline/internal/core/node"
 )
 
@@ -33,11 +34,36 @@ func (u *lull) follow(length, now node.Ticks) {
 
 func (u *lull) isOutage() bool { return u.length > outageTicks+u.usual }
 
+// punctuality is what a leader's clock says of its ticks.
+type punctuality struct {
+	// The last tick came at cameAt. It was given for dueAt, which is earlier if a stall came between.
+	cameAt, dueAt time.Duration
+	// heldAt is the last tick after which a round was held back.
+	heldAt node.Ticks
+}
+
+func (p *punctuality) tick(now time.Duration, missed node.Ticks) {
+	p.cameAt, p.dueAt = now, min(now, p.cameAt+(1+missed).Duration())
+}
+
+// awaitsTick holds a round back from the end of a stall until the tick that is then due. If it had the old stamp, the stall could not be made up.
+// No round waits twice, so neither a wrong clock nor stalls without end can stop them.
+func (l *leader) awaitsTick() bool {
+	p := &l.punctuality
+	hasWaited := l.proposedAt <= p.heldAt && p.heldAt < l.ticks
+	if l.ticks == 0 || hasWaited || l.fitness.SharedDelay() == 0 || l.env.Now()-p.dueAt <= fitness.LeastStall.Duration() {
+		return false
+	}
+	p.heldAt = l.ticks
+	return true
+}
+
 // probeClocks advances lease time by the last readings, and asks for the next.
 func (l *leader) probeClocks() {
 	if l.state.Round == 0 {
 		l.doors.expectNobody()
 	}
+	l.punctuality.tick(l.env.Now(), l.env.Missed())
 	l.lull.follow(l.judge.Stalled(), l.ticks)
 	l.clock.Miss(l.env.Missed(), l.stallToMakeUp())
 	l.askClocks(l.acceptsRenewals())

@@ -321,6 +321,7 @@ func (m *Monitor) Link(peer *node.Peer, up bool) {
 		m.replica.meet(peer) // before anything is sent to it
 		m.joiner.relinked(peer.ID)
 	}
+	m.fitness.Relinked(peer.ID)
 	m.census.Link(peer, up)
 	switch {
 	case peer.Kind == node.Warden && !slices.Contains(m.wardens, peer.ID):

@@ -38,8 +38,8 @@ type progress struct {
 	held uint64
 	// stalledFor is how long applied, owed and held have been as they are, with no excuse.
 	stalledFor node.Ticks
-	// stalled is this monitor's own verdict on the leader.
-	stalled bool
+	// stalled is this monitor's own verdict on the leader. With backedUp, its headway is too old to count.
+	stalled, backedUp bool
 	// unserved is what this monitor tells its peers. left says that a majority agrees, and the leader has stalled.
 	unserved, left bool
 }
@@ -55,7 +55,7 @@ func (p *progress) hear(from rejoin.ID, headway *wire.Headway) {
 		p.applied = headway.Applied
 		p.advanced = true
 		p.stalledFor = 0
-		p.left = false
+		p.left = p.left && p.backedUp
 	}
 	p.excused = headway.Excused
 	p.deafFor = node.Ticks(headway.DeafFor)
@@ -74,8 +74,9 @@ func (r *replica) judgeLeader() {
 	}
 	p.owed = owed
 	p.held = held
+	p.backedUp = p.leader != rejoin.Nobody && p.term == r.term() && r.m.fitness.IsBackedUp(r.m.nameOf(p.leader))
 	// Only headway takes the verdict back. The election's own syncs would, by adding to the patience.
-	p.stalled = p.stalled && p.stalledFor > 0 || r.leaderHasStalled()
+	p.stalled = p.stalled && p.stalledFor > 0 || p.backedUp || r.leaderHasStalled()
 	unserved := p.stalled || !r.hasLeader()
 	if unserved != p.unserved {
 		p.unserved = unserved
@@ -83,7 +84,7 @@ func (r *replica) judgeLeader() {
 	}
 	p.left = p.stalled && r.m.fitness.MostAreUnserved()
 	if p.left && r.hasLeader() {
-		r.m.env.Log().Warn("leaving a leader that commits nothing", "monitor", r.m.nameOf(p.leader), "for", p.stalledFor.Duration())
+		r.m.env.Log().Warn("leaving a leader that commits nothing", "monitor", r.m.nameOf(p.leader), "for", p.stalledFor.Duration(), "backed_up", p.backedUp)
 		r.silence = silenceTicks - 1
 	}
 }
@@ -116,7 +117,7 @@ func (r *replica) leaderHasStalled() bool {
 func (r *replica) patience() node.Ticks {
 	wait := r.timeout()
 	switch {
-	case r.m.fitness.IsBetter(r.m.nameOf(r.progress.leader)):
+	case r.m.fitness.IsSounder(r.m.nameOf(r.progress.leader)):
 		wait = fitness.HungTicks // any sooner, and the lead would be handed back
 	case !r.progress.owed:
 		wait = timeout.Most // an idle leader's rounds are idleTicks apart, and further if it misses ticks

@@ -51,7 +51,7 @@ func (l *leader) flush() {
 		return
 	}
 	l.resolve()
-	for l.hasRoom() && l.clock.Ready() && !l.spacesRound() && !l.awaitsLine() && !l.replica.handingOver() {
+	for l.hasRoom() && l.clock.Ready() && !l.spacesRound() && !l.awaitsLine() && !l.replica.handingOver() && !l.awaitsTick() {
 		round := &wire.Round{LeaseTime: l.clock.LeaseTime(), Control: l.control.Decide(), Purge: l.purgeAgreed()}
 		if round.Control == nil && !round.Purge && l.gate.NextWrite(l.backlogs()) == nil && !l.timers.Due(l.clock.Decidable()) && !l.roundDue {
 			return

@@ -7003,8 +7003,8 @@ type Fitness struct {
 	Unserved bool `protobuf:"varint,4,opt,name=unserved,proto3" json:"unserved,omitempty"`
 	// Only from a leader.
 	Headway *Headway `protobuf:"bytes,5,opt,name=headway,proto3" json:"headway,omitempty"`
-	// How many of the last 2 s of ticks it has missed, or would as the leader. 0.7.0 does not say.
-	Missed int64 `protobuf:"varint,6,opt,name=missed,proto3" json:"missed,omitempty"`
+	// In ticks: what it has lately missed and waited for its peers, or would as the leader. 0.7.0 does not say.
+	Slowness int64 `protobuf:"varint,6,opt,name=slowness,proto3" json:"slowness,omitempty"`
 	// In ticks: the longest stall or silence that it has lately seen end by itself. 0.7.0 does not say.
 	Delay         int64 `protobuf:"varint,7,opt,name=delay,proto3" json:"delay,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -7076,9 +7076,9 @@ func (x *Fitness) GetHeadway() *Headway {
 	return nil
 }
 
-func (x *Fitness) GetMissed() int64 {
+func (x *Fitness) GetSlowness() int64 {
 	if x != nil {
-		return x.Missed
+		return x.Slowness
 	}
 	return 0
 }
@@ -9820,14 +9820,14 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x04Echo\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\bR\x06closed\x12\x1a\n" +
-	"\bqueueing\x18\x03 \x01(\bR\bqueueing\"\xda\x01\n" +
+	"\bqueueing\x18\x03 \x01(\bR\bqueueing\"\xde\x01\n" +
 	"\aFitness\x12\x18\n" +
 	"\areaches\x18\x01 \x03(\tR\areaches\x12\x1b\n" +
 	"\tdisk_wait\x18\x02 \x01(\x03R\bdiskWait\x12\x1a\n" +
 	"\babstains\x18\x03 \x01(\bR\babstains\x12\x1a\n" +
 	"\bunserved\x18\x04 \x01(\bR\bunserved\x122\n" +
-	"\aheadway\x18\x05 \x01(\v2\x18.ledgerline.wire.HeadwayR\aheadway\x12\x16\n" +
-	"\x06missed\x18\x06 \x01(\x03R\x06missed\x12\x14\n" +
+	"\aheadway\x18\x05 \x01(\v2\x18.ledgerline.wire.HeadwayR\aheadway\x12\x1a\n" +
+	"\bslowness\x18\x06 \x01(\x03R\bslowness\x12\x14\n" +
 	"\x05delay\x18\a \x01(\x03R\x05delay\"l\n" +
 	"\aHeadway\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -113,4 +114,48 @@ func TestASlowFollowerNeitherDelaysAnElectionNorWinsIt(t *testing.T) {
 		}
 		c.runUntil(c.now + time.Second)
 	})
+}
+
+func TestLeaseTimeKeepsItsPaceAmongSlowMonitors(t *testing.T) {
+	atEachBeat(t, func(c cast, b beat) {
+		const warmUp, span = 3 * time.Second, 5 * time.Second
+		c.keepStopping(b, warmUp+span, just(c.sitesOf(node.Monitor)...))
+		c.runUntil(c.now + warmUp)
+		before := c.oracle.last.LeaseTime
+		c.runUntil(c.now + span)
+		if passed := time.Duration(c.oracle.last.LeaseTime-before) * time.Millisecond; passed < span*3/4 {
+			c.violate(Timely, "%v of lease time passed in %v", passed, span)
+		}
+		c.runUntil(c.now + time.Second)
+	})
+}
+
+func TestLeaseTimeStopsForAnOutageAmongSlowMonitors(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []node.Kind{node.Gateway, node.Executor} {
+		t.Run(string(kind), func(t *testing.T) {
+			stage(t, func(c cast) {
+				const warmUp, span = 3 * time.Second, 4 * time.Second
+				c.keepStopping(beats[3], warmUp+span, just(c.sitesOf(node.Monitor)...))
+				c.runUntil(c.now + warmUp)
+				before := c.oracle.last.LeaseTime
+				c.trouble(span, c.sitesOf(kind)...)
+				c.freeze(span, c.sitesOf(kind)...)
+				c.runUntil(c.now + span)
+				if passed := time.Duration(c.oracle.last.LeaseTime-before) * time.Millisecond; passed > 1500*time.Millisecond {
+					c.violate(Timely, "%v of lease time passed in an outage of %v", passed, span)
+				}
+			})
+		})
+	}
+}
+
+// All that it sends waits in a queue that keeps growing, so it still seems to commit, and no offer of the lead gets out.
+func TestFollowersLeaveALeaderWhoseLinkIsBackedUp(t *testing.T) {
+	i := slices.IndexFunc(SlowCases(), func(c SlowCase) bool { return c.Name == "apart/leader/link50" })
+	for seed := range *plotSeeds {
+		if _, err := SlowCases()[i].Run(seed, plotTrace(t)); err != nil {
+			t.Error(err)
+		}
+	}
 }

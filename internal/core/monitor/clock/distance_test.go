@@ -23,7 +23,9 @@ type spread struct {
 	delay func() time.Duration
 	// roundTrip is what the leader believes.
 	roundTrip time.Duration
-	answers   []answer
+	// spare is how long before the next tick the stamp last dated a round, as far as the leader knows.
+	spare   time.Duration
+	answers []answer
 	// readAt is when each monitor last read its clock. Links keep their order.
 	readAt [mostMonitors]time.Duration
 }
@@ -56,7 +58,7 @@ func (s *spread) tick(after time.Duration, running bool) {
 		}
 		return a.arrivesAt <= s.now
 	})
-	s.clock.Miss(node.Ticks(s.now/tick-(s.now-after)/tick-1), 0)
+	s.clock.Miss(node.Ticks(s.now/tick-(s.now-after)/tick-1), s.spare)
 	serial := s.clock.Tick(running, s.roundTrip)
 	for monitor := range s.monitors {
 		var out, back time.Duration
@@ -244,6 +246,52 @@ func TestNoFileSettlesEarlyWhateverTheDelaysAndOneClockDo(t *testing.T) {
 					if gain > grace {
 						t.Fatalf("clock %d %s, seed %d: at %v the stamp had gained %v on true time", s.bad, name, seed, s.now, gain)
 					}
+				}
+			}
+		}
+	}
+}
+
+// The stamp dates a round at any moment of a stall, and the leader knows which.
+func TestStallsThatAreMadeUpEndNoLeaseAndSettleNoFileEarly(t *testing.T) {
+	const ms = time.Millisecond
+	for name, f := range faults {
+		for seed := range uint64(100) {
+			s := newSpread(3+int(seed/mostMonitors%3), f, seed)
+			var greatestLag time.Duration
+			for range 4 {
+				stall := s.oneOf(50*ms, 200*ms, 400*ms)
+				s.delay = func() time.Duration { return s.oneOf(0, 0, stall, -1) }
+				s.roundTrip = s.oneOf(0, 2*stall, time.Hour)
+				for range 100 {
+					after := s.oneOf(tick, stall)
+					s.spare = s.oneOf(0, after/2, after)
+					greatestLag = max(greatestLag, s.now+after-s.spare-time.Duration(s.clock.LeaseTime())*ms)
+					s.tick(after, s.random.IntN(50) > 0)
+					if gain := greatestLag - (s.now - time.Duration(s.clock.LeaseTime())*ms); gain > grace {
+						t.Fatalf("clock %d %s, seed %d: at %v the stamp had gained %v on true time", s.bad, name, seed, s.now, gain)
+					}
+				}
+			}
+		}
+	}
+}
+
+// The leader's clock is the bad one, and says that each stall followed the last round, which it did not.
+func TestNoLeaseEndsEarlyThoughAStallIsWronglyMadeUp(t *testing.T) {
+	const ms = time.Millisecond
+	for name, f := range faults {
+		for seed := range uint64(100) {
+			s := newSpread(3, f, 3*seed)
+			s.spare, s.roundTrip = time.Hour, time.Hour
+			s.delay = func() time.Duration { return s.oneOf(0, 0, 200*ms, -1) }
+			var greatestLag time.Duration
+			for range 400 {
+				after := s.oneOf(tick, tick, 400*ms)
+				greatestLag = max(greatestLag, s.now+after-time.Duration(s.clock.LeaseTime())*ms)
+				s.tick(after, true)
+				if gain := greatestLag - (s.now - time.Duration(s.clock.Decidable())*ms); gain > grace {
+					t.Fatalf("%s, seed %d: at %v a lease could end %v early", name, seed, s.now, gain-grace)
 				}
 			}
 		}

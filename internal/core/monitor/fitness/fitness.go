@@ -2,8 +2,8 @@
 // commits nothing. They keep one whose machine or disk is slow, or that no gateway
 // reaches, and the cell then answers late or not at all.
 //
-// Every monitor pings the other nodes, and tells its peers whom it reaches, how many ticks
-// it misses and how long its disk takes. A defect is always relative to another monitor, since a
+// Every monitor pings the other nodes, and tells its peers whom it reaches, how slow
+// it is and how long its disk takes. A defect is always relative to another monitor, since a
 // fault that all share is no reason to move the lead. All rank the same reports in
 // the same way, so the lead moves only to a better monitor and does not go round.
 package fitness
@@ -57,6 +57,7 @@ type Table struct {
 	self   string
 	ticks  node.Ticks
 	stalls stalls
+	record record
 	// echoedAt has the time of each gateway's and executor's last echo.
 	echoedAt map[string]node.Ticks
 	// monitors has an entry for each, this one too, in the cell's order.
@@ -76,6 +77,8 @@ type monitor struct {
 	defects    Defects
 	defectsFor node.Ticks
 	trips      trips
+	// echoedTo is when the latest ping that it has answered on its present link was sent, or 0.
+	echoedTo node.Ticks
 }
 
 // votes reports whether an election can count on a monitor.
@@ -122,7 +125,8 @@ func (t *Table) Tick(c Condition, seats []*wire.Seat) (due []string) {
 		return nil
 	}
 	others := t.gatewaysAndExecutors()
-	own := &wire.Fitness{DiskWait: int64(c.DiskWait), Abstains: c.Abstains, Missed: int64(t.stalls.expected(c.Leads)), Delay: int64(c.Delay)}
+	slowness := t.record.expect(t.slowness(), t.stalls.now, c.Leads)
+	own := &wire.Fitness{DiskWait: int64(c.DiskWait), Abstains: c.Abstains, Slowness: int64(slowness), Delay: int64(c.Delay)}
 	for _, id := range others {
 		echoedAt, echoed := t.echoedAt[id]
 		if echoed && t.ticks-echoedAt <= reachTicks {
@@ -131,6 +135,10 @@ func (t *Table) Tick(c Condition, seats []*wire.Seat) (due []string) {
 	}
 	t.Hear(t.self, own, true)
 	t.review(seats)
+	t.record.ongoing = 0
+	if c.Leads && t.IsSlow(t.self) {
+		t.record.ongoing = slowness
+	}
 	t.distance = t.DistanceAmong(func(string) bool { return true })
 	due = slices.DeleteFunc(slices.Clone(t.cell.Monitors), func(id string) bool { return id == t.self })
 	if isTimeFor(pingTicks) {
@@ -174,6 +182,7 @@ func (t *Table) Echoed(from string, echo *wire.Echo) {
 	}
 	if echo.SentAt >= 0 {
 		m.trips.add(t.ticks - node.Ticks(echo.SentAt))
+		m.echoedTo = node.Ticks(echo.SentAt)
 	}
 }
 
@@ -224,7 +233,7 @@ func (t *Table) defectsOf(report *wire.Fitness, seats []*wire.Seat) (defects Def
 		if other.votes() && slowFactor*other.report.DiskWait < report.DiskWait {
 			fasterDisks++
 		}
-		if other.votes() && node.Ticks(report.Missed-other.report.Missed) >= slowMargin {
+		if other.votes() && node.Ticks(report.Slowness-other.report.Slowness) >= slowMargin {
 			defects |= SlowMachine
 		}
 		if 2*t.gatewaysIn(report) < t.gatewaysIn(other.report) {
@@ -269,16 +278,18 @@ func (t *Table) Ranking() (ids []string) {
 		}
 	}
 	slices.SortStableFunc(ids, func(a, b string) int {
-		return cmp.Or(cmp.Compare(t.of(a).defects, t.of(b).defects), cmp.Compare(t.of(a).report.Missed, t.of(b).report.Missed))
+		return cmp.Or(cmp.Compare(t.of(a).defects, t.of(b).defects), cmp.Compare(t.of(a).report.Slowness, t.of(b).report.Slowness))
 	})
 	return ids
 }
 
-// IsBetter reports whether a monitor has fewer defects than this one.
-func (t *Table) IsBetter(id string) bool { return t.of(id).defects < t.of(t.self).defects }
+// IsSounder reports whether a monitor has fewer defects than this one, however slow their machines are.
+func (t *Table) IsSounder(id string) bool {
+	return t.of(id).defects&^SlowMachine < t.of(t.self).defects&^SlowMachine
+}
 
 func (t *Table) better() []string {
-	return slices.DeleteFunc(t.Ranking(), func(id string) bool { return !t.IsBetter(id) })
+	return slices.DeleteFunc(t.Ranking(), func(id string) bool { return t.of(id).defects >= t.of(t.self).defects })
 }
 
 // Successors returns the monitors that should lead in place of this one, the best first.
