@@ -322,12 +322,15 @@ func (m *Monitor) Link(peer *node.Peer, up bool) {
 		m.replica.meet(peer) // before anything is sent to it
 		m.joiner.relinked(peer.ID)
 	}
+	m.fitness.Relinked(peer.ID)
 	m.census.Link(peer, up)
 	switch {
 	case peer.Kind == node.Warden && !slices.Contains(m.wardens, peer.ID):
 		m.wardens = append(m.wardens, peer.ID)
 	case peer.Kind == node.Monitor && !up:
 		m.replica.lost(m.idOf(peer.ID))
+	case peer.Kind == node.Gateway && !up:
+		m.doors.expectCrowd()
 	}
 	if m.leader != nil {
 		m.leader.link(peer, up)
