@@ -154,6 +154,17 @@ func TestAMachineOnWhichAnotherSeatKeepsUpIsPreferredToOneThatWasTooSlow(t *test
 	}
 }
 
+func TestTwoSeatsThatLeaveASlowMachineDoNotBothJoinTheThird(t *testing.T) {
+	c := spread("a1@x b1@x c1@y a2@y b2@y a3@z b3@z")
+	c.obey(t, "a2 a3 b2 b3: become mute")
+	c.state.Ejections = []*wire.Ejection{{Serial: 1, Executor: "a3", Incarnation: 1, Reason: wire.Ejection_LATE, WasSeated: true}}
+	c.delayWarden("x", 30*time.Millisecond)
+	c.obey(t, "run 2s", "*: become honest", "a1 b1: become trailing", "run 500ms")
+	if c.state.Holds("a1") || c.state.Holds("b1") || c.state.Holds("a2") && c.state.Holds("b2") {
+		t.Error(c.status())
+	}
+}
+
 func TestNoSeatIsSpreadToAMachineWhileItIsMeasuredSlow(t *testing.T) {
 	c := spread(threeMachines)
 	c.delayWarden("z", 30*time.Millisecond)

@@ -247,12 +247,12 @@ func (d *draft) drawbacks(candidate *wire.Seat) []uint64 {
 	}
 }
 
-// likelyHolders returns the holders, with a challenger for each vacant seat that has one.
+// likelyHolders returns the holders, with a challenger for each seat in trouble that has one.
 func (d *draft) likelyHolders() []*wire.Seat {
 	holders := slices.Clone(d.places[:wire.SeatCount])
 	for _, challenger := range d.places[wire.SeatCount:] {
-		if holders[challenger.Challenges].Empty() {
-			holders[challenger.Challenges] = challenger
+		if seat := int(challenger.Challenges); !challenger.Empty() && holders[seat] == d.places[seat] && d.inTrouble(seat) {
+			holders[seat] = challenger
 		}
 	}
 	return holders

@@ -35,15 +35,17 @@ func (d *draft) rest(seat int) {
 
 func (d *draft) rests(seat int) bool { return d.now < d.orders.rests[seat].until }
 
-// startTrial spreads the seats, unless the cell is starved. Otherwise it starts a race for the holder that the cell
-// waits for most. Whether that one is slow or lies, the cell then need not wait for it long.
 func (d *draft) startTrial() {
+	d.startRace()
 	for seat, holder := range d.saferSeating() {
-		if holder != d.places[seat] && !d.rests(seat) && !d.judge.Starved() {
+		if d.orders.leaving == nil && holder != d.places[seat] && !d.rests(seat) {
 			d.order(seat, holder.Executor, spreading)
-			return
 		}
 	}
+}
+
+// startRace is for the holder that the cell waits for most. Whether that one is slow or lies, the cell then need not wait for it long.
+func (d *draft) startRace() {
 	seat := -1
 	for other, holder := range d.places[:wire.SeatCount] {
 		if !d.rests(other) && d.drags(holder) && (seat < 0 || d.judge.Standing(holder).Drag > d.judge.Standing(d.places[seat]).Drag) {
