@@ -102,11 +102,11 @@ So the client now refuses new calls itself while its gateway still answers, and 
 The gain is modest, since the client learns only after 4 s, and fills the gateway again once that has caught up. (The test's client was starved too, and once overran its 8 s.) A limit from the rate of replies would act sooner.
 It was not built, because it would also refuse calls in an election or a stall that they now ride out. This rule acts only after a thousand calls have failed.
 
-### A light name refused: explained, and open as F4b
+### A light name refused: explained as F4b
 
 In `TestTheHeaviestNameIsRefusedFirst` the light names lost 12 and 16 writes of 240. Syncs took up to 0.47 s, and then one step took every seat a whole second. The window grows with the delay, and the leader
 refuses whatever has waited for 0.8 s, whoever sent it. The model of `flow` does the same. At the test's capacity it refuses the light name nothing after delays of 0.1 s, and 0.08, 0.3 and 0.6 s of its load after delays of 0.2, 0.3 and 0.4 s.
-At four times that capacity it takes 0.5 s.
+At four times that capacity it takes 0.5 s. It has [since been mended](bugs/F4b-a-light-name-refused-with-the-heavy.md).
 
 ### The other eight
 

@@ -21,4 +21,7 @@ A loan only puts the choice off: with one, F2a's holder lasted 21 s.
 | J87 | A holder that is 2% too slow is overtaken by its equal twice in a minute. A trial long enough to tell would keep a liar for over 5 s. | `control.TestAHolderThatIsBarelyTooSlowIsNotOvertakenByItsEqual` |
 | J88 | A liar that stays 0.3 s behind keeps its seat, as a distant honest holder must. | `control.TestALiarThatAlwaysTrailsLosesItsSeat` |
 
+[One brake](../one-brake.md) changed neither J80 nor J56's quarter. Following the slowest of three variants would have mended J80, and let a liar halve such a cell within its rating.
+A floor of a third or a half lost an honest holder that the tests of overload protect. J56's cure is to take the liar's seat, and not to move the floor.
+
 The other parts of J87 (a link to one gateway, a slow read) and of J88 (timers, reports, a standby's audits) were not tried again.

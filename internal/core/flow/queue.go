@@ -285,7 +285,7 @@ func (q *Queue[Call]) isOverPace(n *Name[Call], credit float64) bool {
 	return q.binds(&n.Pace) && !q.isWithinPace(n, n.next().first().Urgent, credit)
 }
 
-// offer tells the leader of a call that it has not seen, or with -1 that it is about to see one of those.
+// offer tells the leader of a call that it has not seen, or with -1 that it is about to see one of those. Only a leader of 0.7.0 goes by that.
 func (q *Queue[Call]) offer(cost Cost, calls int64) *wire.Demand {
 	demand := q.news()
 	demand.Calls += calls

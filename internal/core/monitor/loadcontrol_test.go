@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"ledgerline/internal/core/flow"
 	"ledgerline/internal/core/monitor"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
@@ -52,5 +53,24 @@ func TestAFullLogSaysSoAndTakesNoIdleRounds(t *testing.T) {
 	}
 	if !slices.ContainsFunc(c.view.Alarms, func(alarm string) bool { return strings.Contains(alarm, "for the log to be trimmed") }) {
 		t.Errorf("the alarms are %q", c.view.Alarms)
+	}
+}
+
+func TestTheViewSaysWhatBrakesTheCell(t *testing.T) {
+	c := newCell(t)
+	c.seat(1).dawdles = true
+	dawdler := c.view.Seats[1].Executor
+	for tick := uint64(0); c.view.Budget.GetBrake() == "" && tick < uint64(2*node.Second); tick++ {
+		bundle := &wire.Bundle{Gateway: gateway.ID, Id: tick, Cost: uint32(50 * ratedLoad / int(node.Second))}
+		c.tellLeader(&wire.Message{Body: &wire.Message_Submission{Submission: &wire.Submission{Bundles: []*wire.Bundle{bundle}}}})
+		c.run(1)
+	}
+	if budget := c.view.Budget; budget.Brake != string(flow.ByRating) || budget.BrakeNode != dawdler {
+		t.Errorf("beside %s the budget is %v", dawdler, budget)
+	}
+	c.seat(1).dawdles = false
+	c.run(4 * node.Second)
+	if budget := c.view.Budget; budget.Brake != "" || budget.BrakeNode != "" {
+		t.Errorf("once the load has ended the budget is %v", budget)
 	}
 }
