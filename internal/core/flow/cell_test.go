@@ -39,7 +39,7 @@ type cell struct {
 	capacity, thirdCapacity uint32
 	// Whatever the third does, it seems slowestLag behind.
 	slowestLag          node.Ticks
-	storeLag            uint64
+	storeLag, holders   uint64
 	shorthanded, twoLag bool
 	successorTrails     bool
 	// users sends their calls in each tick. With it, no call stands for several.
@@ -325,7 +325,7 @@ func (c *cell) tick() {
 	c.longestLag = max(c.longestLag, c.lag())
 	progress := Progress{
 		Proposed: uint64(c.proposed()), Committed: uint64(c.committed), Settled: uint64(c.settled),
-		OldestOmission: c.lag(), Standbys: c.storeLag, Shorthanded: c.shorthanded, Overtaxed: c.twoLag || c.successorTrails, Now: c.clock,
+		OldestOmission: c.lag(), Standbys: c.storeLag, Shorthanded: c.shorthanded, Overtaxed: c.twoLag || c.successorTrails, Holders: c.holders, Now: c.clock,
 	}
 	for _, bundle := range c.gate.Tick(c.backlogs(), progress) {
 		c.calls[bundle] = slices.DeleteFunc(c.calls[bundle], c.triesAgain)

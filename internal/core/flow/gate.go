@@ -43,6 +43,8 @@ type Progress struct {
 	Shorthanded bool
 	// Overtaxed is set while no executor for some seat can do the load, and neither one liar nor one machine can be the reason.
 	Overtaxed bool
+	// Holders changes whenever a seat changes hands.
+	Holders uint64
 	// Now is the leader's monotonic clock.
 	Now time.Duration
 }
@@ -317,6 +319,9 @@ func (g *Gate) Tick(seats Backlogs, progress Progress) (refused []*wire.Bundle) 
 		elapsed = max(float64(progress.Now-g.progress.Now)/float64(node.Tick), 1)
 	}
 	g.clock += elapsed
+	if progress.Holders != g.progress.Holders {
+		g.brake.shortfall.end()
+	}
 	g.progress = progress
 	g.third.tick(&g.window, float64(g.ordered-g.unreleased)-float64(seats.Slowest), progress.OldestOmission)
 	inHand := g.inHand(seats)

@@ -33,6 +33,9 @@ type shortfall struct {
 
 func (s *shortfall) holds() bool { return s.left > 0 }
 
+// end is for new holders, which may be faster.
+func (s *shortfall) end() { s.left, s.full = min(s.left, 0), 0 }
+
 // sure is the pace that a share is taken of. It starts low, since what was done at the full pace during the doubt counts towards that share.
 func (s *shortfall) sure() float64 {
 	return s.pace * min(max(float64(s.lasted)/float64(onsetTicks), onsetShare), 1)

@@ -41,3 +41,17 @@ func TestBeliefInAMomentOfTwoVariantsLagMustBeEarnedBack(t *testing.T) {
 	}
 	expectShare(t, "the load", o.done["a"], 900, 0.95, 1.05)
 }
+
+// Two seats were on a slow machine, and one has been moved.
+func TestAShortfallEndsWithTheHoldersThatShowedIt(t *testing.T) {
+	c := newCell(300)
+	c.thirdCapacity = 200
+	c.run(long, load(900))
+	for c.gate.brake.shortfall.left < mostShortfall/2 {
+		c.run(1, load(900))
+	}
+	c.capacity = 1500
+	c.holders++
+	c.run(node.Second, load(900))
+	expectNoRefusals(t, c.run(long, load(900)))
+}

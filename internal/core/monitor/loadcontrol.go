@@ -78,6 +78,9 @@ func (l *leader) tickGate() {
 		SecondStore: holders.Checkpoints, Standbys: standbys.Checkpoints,
 		OldestOmission: l.judge.Third().Omission, Shorthanded: l.judge.Shorthanded(), Overtaxed: l.judge.Overtaxed(), Now: l.env.Now(),
 	}
+	for _, holder := range l.state.Seats[:wire.SeatCount] {
+		progress.Holders += holder.Epoch
+	}
 	l.control.Certifier.MeasureLog(l.past.size())
 	// What waits for want of a majority must not be called an overload, which clients hardly retry.
 	if l.lacksMajority() || l.replica.isolation() >= silenceTicks {

@@ -87,3 +87,17 @@ func TestStandbysLagOnlyWhileUnderTwoVariantsHaveOneThatKeepsUp(t *testing.T) {
 		}
 	}
 }
+
+// An honest holder would use the room to catch up.
+func TestAHolderThatKeepsItsLagUnderALowerLoadIsNoLongerWaitedFor(t *testing.T) {
+	c := loadedCell("a1", "b1", "c1", "d1")
+	c.setSpeed(fullLoad*8/10, "c", "d")
+	c.runUntil(c.judge.Overtaxed)
+	c.setSpeed(fullLoad/4, "c")
+	c.runAt(fullLoad/4, 3*node.Second/2)
+	for range node.Second {
+		if c.runAt(fullLoad/4, 1); c.judge.Third().Executor != "d1" {
+			t.Fatalf("it waits for %q: %s", c.judge.Third().Executor, c.status())
+		}
+	}
+}

@@ -31,6 +31,8 @@ type stride struct {
 	// done is the cost of all rounds up to its last vote. pace is what that grows by in a tick, and lag how far it trails, on average.
 	done      uint64
 	pace, lag float64
+	// capacity is its pace when it last had arrears to work on, or any higher since. A lower load does not lower that.
+	capacity float64
 }
 
 // wait is whom load control waits for on one seat's behalf.
@@ -70,6 +72,9 @@ func (s *stride) tick(started bool, done uint64, lag node.Ticks) {
 	s.voting++
 	s.pace += (float64(done) - float64(s.done) - s.pace) / float64(min(s.voting, trendTicks))
 	s.done = done
+	if s.pace > s.capacity || lag > failingLag {
+		s.capacity = s.pace
+	}
 	s.lag += (float64(lag) - s.lag) / float64(trendTicks)
 	s.failing++
 	if trend := (float64(lag) - s.lag) / float64(trendTicks); lag <= failingLag || lag+node.Ticks(trend*float64(horizonTicks)) < BehindTicks {
@@ -124,11 +129,11 @@ func (j *Judge) isOvertaxed(seat int, contenders []*tenure) bool {
 	})
 }
 
-// best is a holder that keeps up, or else the one with the highest pace.
+// best is a holder that keeps up, or else the one that can do most. A liar that keeps its lag under a lower load seems able to do no more than that.
 func (j *Judge) best(seat int, contenders []*tenure) (best *tenure) {
 	var highest float64
 	for _, t := range contenders {
-		pace := t.stride.pace
+		pace := t.stride.capacity
 		switch {
 		case t == j.tenures[seat] && j.Behind(seat) <= failingLag/2:
 			return t
