@@ -32,6 +32,8 @@ The constants fell less than the rules did. Six of them find a shortfall, whose 
 | Believe an overtaxed seat for 1 or 2 s | A lower load ends the evidence. The brake then opened before the successor was level, and three votes were missing for 6.1 to 6.9 s in the simulator. |
 | Count any holder ejected in the last 12 s as a witness | A liar that had overtaken a slow machine's holder had 35,680 requests refused. One that has overtaken a holder which still voted is not cold. |
 | Demand that a dead holder and its successor were on two machines | A successor goes to the dead one's machine, to spread the seats. It got no help in 4 of 12 simulated cells. |
+| Compare a seat's executors by their present pace | Under the brake all do the same, so a liar kept the preference of a holder, and the cell did 1,750 a second where its challenger could do 5,800. Each now keeps the pace that it showed with arrears. |
+| Let a shortfall outlast the holders that showed it | Two seats left a slow machine, and the cell waited for the third, still there, for a second more. |
 | Follow the slowest of only three variants (J80) | Not built. A liar could then halve such a cell within its rating. |
 
 ## Measured
@@ -56,4 +58,5 @@ Averaging the third vote's pace over four delays instead of one took that from 6
 - **A starved leader is no evidence.** A cell on one core is kept whole by the shortfall and by overtaxed seats.
 - In a full cell nothing waits for a holder's challenger, so a rotation or a drain can take longer there.
 - **J56 and J80 are open** ([why](bugs/J80-slow-or-lying.md)). So is F2g: with syncs of 0.1 s the seats finish work in lumps, and the window takes a lump for nearly three times their pace.
+- **A lagging liar and a slow machine together can still have a load within the rating refused**, if the liar's only challenger is on that machine and it is not measured slow. A third witness would rule that out, and take over 4 s to find.
 - A seat's executors that lag on one machine never lower the load while another machine has a copy. If that copy is never named, the third vote stays away.
