@@ -7,8 +7,8 @@ what went wrong. Figures from a "shared" or "busy" machine are good for proporti
 | Topic | Files |
 |---|---|
 | **The design** | [design-family](design-family.md), [mechanisms](mechanisms.md), [ordering-and-reads](ordering-and-reads.md), [volumes](volumes.md), [sessions-by-cell](sessions-by-cell.md), [signed-replies](signed-replies.md), [duties](duties.md), [containment](containment.md) |
-| **Time** | [time-and-entropy](time-and-entropy.md), [wall-time](wall-time.md), [time-in-doubt](time-in-doubt.md), [stamps-ahead-of-proof](stamps-ahead-of-proof.md) |
-| **Leaders and elections** | [the-fittest-monitor-leads](the-fittest-monitor-leads.md), [harmless-elections](harmless-elections.md), [followers-leave](followers-leave.md), [a-lost-site](a-lost-site.md) |
+| **Time** | [time-and-entropy](time-and-entropy.md), [wall-time](wall-time.md), [time-in-doubt](time-in-doubt.md), [stamps-ahead-of-proof](stamps-ahead-of-proof.md), [lease-time-in-a-slow-cell](lease-time-in-a-slow-cell.md) |
+| **Leaders and elections** | [the-fittest-monitor-leads](the-fittest-monitor-leads.md), [harmless-elections](harmless-elections.md), [followers-leave](followers-leave.md), [a-lost-site](a-lost-site.md), [a-slow-leader-gives-way](a-slow-leader-gives-way.md) |
 | **Monitors that come back** | [coming-back](coming-back.md), [no-demotion](no-demotion.md), [stale-logs](stale-logs.md), [high-water-marks](high-water-marks.md), [twin-machines](twin-machines.md), [permits-to-begin](permits-to-begin.md), [lives](lives.md), [revocations-before-serving](revocations-before-serving.md) |
 | **Seats and copies** | [overtaking](overtaking.md), [keeping-the-pace](keeping-the-pace.md), [votes-that-last](votes-that-last.md), [resync](resync.md), [bulk-transfers](bulk-transfers.md), [absence](absence.md), [custody](custody.md), [rearguard](rearguard.md), [giving-up-a-copy](giving-up-a-copy.md), [four-by-default](four-by-default.md) |
 | **Built both ways** | [standbys](standbys.md), [timer-reports](timer-reports.md), [tallying-timers](tallying-timers.md), [overlapped-sync](overlapped-sync.md), [reads-outside-the-log](reads-outside-the-log.md), [checkpoint-interval](checkpoint-interval.md), [lateness-deadline](lateness-deadline.md) |

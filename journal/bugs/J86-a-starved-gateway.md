@@ -14,4 +14,9 @@ On four shared cores it reported 398,412 for `deposit`, while a counter in the c
 
 **What remains.** A gateway that reads under about 350 calls a second from a link still lets some of the 1,024 run out of patience.
 
+**Slow gateways, measured.** On eight busy cores, one gateway of three was stopped for 50 or 300 ms after each 5 ms, or left a seventh or a fortieth of the processor time that it took. None of the four cost a refusal or an unknown outcome, since its clients left it.
+With all three left a seventh, at 20,000 a second, about 14,000 of 240,000 calls ended as unknown. A counter in the client showed that over 99% of them were first attempts which still lay on their link when their patience ended.
+A link's allowance follows the pace before the slowdown, and a client cannot tell how far its gateway has read. That needs a word from the gateway, which was not built.
+The lead also moved up to five times in such a run: the leader's pings wait behind its other messages to the gateways, so it seems to be cut off from them.
+
 **Test.** `TestAStarvedCellRefusesWhatItCannotDo` is expected to fail, but needs a core that is busy enough.

@@ -1,0 +1,37 @@
+# A slow leader gives way
+
+**The problem.** Followers lengthened their timeout to suit a leader that kept stalling, and slowness was no defect. All of the cell's deadlines are counted in that leader's ticks
+([LIM1](bugs/LIM1-a-slow-leader-kept-the-lead.md)). At full size, a leader whose machine had lost 2.4 of 4 cores left 149,000 writes unknown.
+
+## The measure
+
+| Option | Verdict |
+|---|---|
+| The processor time that the kernel says was withheld | Not built. It misses a stop or a quota, and the simulator has none. |
+| How late executors or gateways find the leader | Not built. A liar would have a say. |
+| Each monitor's missed ticks in the last 2 s, less the longest stall | Chosen. Every way of not running shows there, and one pause does not. |
+
+A monitor is slow if its figure is 0.5 s above that of any other that can vote. A difference needs one constant, and is small where all are slow. A ratio is noisy at both ends.
+
+**A leader does more than a follower**, so with the same quota on every machine each leader would look slow, and the lead would go round for ever. A monitor that loses the lead while it is slow therefore goes on reporting that figure:
+for 15 s, and four times as long each time that it recurs, up to an hour. One fixed long time was rejected, since two passing troubles would then pin the lead to the third machine.
+
+## What was wrong at first
+
+- **A slow link was left out.** In the simulator, a leader with a fiftieth of its uplink kept the lead and answered nothing for 15 s. Its headway still arrived, ever later. The figure now includes twice the wait for a majority's echoes.
+  That is the age of the oldest ping without one, since by arithmetic the round trips of a growing queue would show it seconds later. An offer of the lead would wait in the same queue, so followers leave a leader whose echo is 0.5 s overdue.
+  The same case now has no refusal, and a longest gap of 0.37 s, in four seeds.
+- **A candidate gave up on a slow voter.** The pre-vote used up the election's time, so 3 of 20 simulated elections took two or three terms. The time now begins again with the vote, and all 20 took one.
+
+## On real processes
+
+One run each, on eight cores of a busy machine, at 20,000 a second unless stated.
+
+| The leader | The lead | Refused or unknown |
+|---|---|---|
+| has a third of the processor time that it took, in slices of 1 ms | moved once | none |
+| shares one core with two busy loops | stayed | none |
+| shares one core with eight | moved once | none |
+| is well, and the cell is offered 120,000 and answers 41% | stayed | the overload |
+
+**Costs.** A monitor that has recovered is passed over for 15 s. A leader that misses under a quarter of its ticks stays. A liar that could really take that much of a leader's time would move the lead, as often as the holding allows.
