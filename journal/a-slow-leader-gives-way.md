@@ -23,6 +23,8 @@ for 15 s, and four times as long each time that it recurs, up to an hour. One fi
   The same case now has no refusal, and a longest gap of 0.37 s, in four seeds.
 - **A candidate gave up on a slow voter.** The pre-vote used up the election's time, so 3 of 20 simulated elections took two or three terms. The time now begins again with the vote, and all 20 took one.
 
+The first candidate now stands one tick sooner, since the others keep its pre-vote. A hung disk had missed its limit of about 0.3 s in one simulated seed of 50 before these changes, and in two after them. It then missed it in none of 45.
+
 ## On real processes
 
 One run each, on eight cores of a busy machine, at 20,000 a second unless stated.
@@ -34,4 +36,4 @@ One run each, on eight cores of a busy machine, at 20,000 a second unless stated
 | shares one core with eight | moved once | none |
 | is well, and the cell is offered 120,000 and answers 41% | stayed | the overload |
 
-**Costs.** A monitor that has recovered is passed over for 15 s. A leader that misses under a quarter of its ticks stays. A liar that could really take that much of a leader's time would move the lead, as often as the holding allows.
+**Costs.** A monitor that has recovered is passed over for 15 s. A leader that misses under a quarter of its ticks stays. An executor's turn in a monitor's loop ends after 0.5 ms, so its messages cost no tick there. One that could starve the whole process would move the lead, as often as the holding allows.

@@ -13,8 +13,8 @@ import (
 // That only delays or drops pre-votes, so it bears on no promise. After the first campaign they are spaced by lot.
 
 const (
-	// firstTurnTicks leaves the others a tick to notice the loss too.
-	firstTurnTicks = 2
+	// firstTurnTicks need not wait for the others to notice the loss, since they keep an early pre-vote until they do.
+	firstTurnTicks = 1
 	// turnTicks is added to a round trip between two turns.
 	turnTicks = 5
 	// presentTicks is how long a peer may be quiet and keep its turn. Monitors ping each other twice in that time.

@@ -158,6 +158,7 @@ func TestLeasesEndWithMonitorsOverHalfASecondApart(t *testing.T) {
 		}
 		c.runUntil(c.now + settling/4)
 		since, expiries := c.now, c.result.Counts["expiries"]
+		c.abandonLease() // the other clients are so slow here that they may leave none to expire
 		var worst time.Duration
 		for end := c.now + span - settling; c.broken == nil && c.now < end; {
 			c.runUntil(c.now + lookEvery)
