@@ -29,7 +29,7 @@ what went wrong. Figures from a "shared" or "busy" machine are good for proporti
 | **Releases and upgrades** | [packaging](packaging.md), [versions](versions.md), [turns](turns.md), [frozen-states](frozen-states.md), [dropping-old-releases](dropping-old-releases.md), [rules-9](rules-9.md) |
 | **Backups and recovery** | [backup](backup.md), [cells-side-by-side](cells-side-by-side.md), [one-cut](one-cut.md), [backup-marks](backup-marks.md), [converting-backups](converting-backups.md), [recovery](recovery.md), [undecided-names](undecided-names.md) |
 | **Safe defaults** | [risky-defaults](risky-defaults.md), [risky-defaults-of-the-store](risky-defaults-of-the-store.md), [risky-defaults-of-operations](risky-defaults-of-operations.md), [risky-defaults-of-monitoring](risky-defaults-of-monitoring.md) |
-| **Looking for bugs** | [checker](checker.md), [simulator](simulator.md), [whole-machines](whole-machines.md), [separate-machines](separate-machines.md), [rare-failures](rare-failures.md), [old-failures](old-failures.md), [ci](ci.md), [long-outages](long-outages.md), [mutants](mutants.md), [model-check](model-check.md), [fuzzing](fuzzing.md), [independent-checks](independent-checks.md), [promise-checks](promise-checks.md), [a-liars-leeway](a-liars-leeway.md), [limits-attacked](limits-attacked.md) |
+| **Looking for bugs** | [checker](checker.md), [simulator](simulator.md), [simulating-slow-machines](simulating-slow-machines.md), [whole-machines](whole-machines.md), [separate-machines](separate-machines.md), [rare-failures](rare-failures.md), [old-failures](old-failures.md), [ci](ci.md), [long-outages](long-outages.md), [mutants](mutants.md), [model-check](model-check.md), [fuzzing](fuzzing.md), [independent-checks](independent-checks.md), [promise-checks](promise-checks.md), [a-liars-leeway](a-liars-leeway.md), [limits-attacked](limits-attacked.md) |
 | **The manual** | [words](words.md), [the-manual](the-manual.md), [task-pages](task-pages.md), [new-reader](new-reader.md) |
 | **Bugs that were mended** | One file for each in [bugs/](bugs/) |
 | **Not finished** | [what-remains](what-remains.md), [suspected-bugs](suspected-bugs.md), [seen-once](seen-once.md), and the [known issues](../docs/KNOWN-ISSUES.md) |

@@ -8,39 +8,48 @@ import (
 	"time"
 )
 
-// usualSlowCases are those that `make test` runs. Each takes some seconds, so `make simulate` runs the rest.
-var usualSlowCases = []string{"three/nobody/sound"}
+// usualSlowCases are those that `make test` runs, each at one seed. A run takes some seconds, so `make simulate` has the rest.
+var usualSlowCases = map[string]uint64{
+	"three/nobody/sound": 2,
+	"apart/seat/cpu7":    1,
+}
 
 var everySlowCase = flag.Bool("every-slow-case", false, "run all the cases of slow machines, with -plot-seeds seeds each")
 
 func TestSlowMachines(t *testing.T) {
 	t.Parallel()
-	found := 0
-	for i, c := range SlowCases() {
-		isUsual := slices.Contains(usualSlowCases, c.Name)
-		if isUsual {
-			found++
+	try := func(name string, seed uint64) {
+		t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
+			t.Parallel()
+			expectUnslowed(t, name, seed)
+		})
+	}
+	switch {
+	case *everySlowCase:
+		for _, c := range SlowCases() {
+			for seed := range *plotSeeds {
+				try(c.Name, 1+seed)
+			}
 		}
-		// The cases take turns at the three degrees of load, which go by the seed.
-		first, count := uint64(1+i%3), uint64(1)
-		if *everySlowCase {
-			first, count = 1, *plotSeeds
-		} else if !isUsual {
-			continue
-		}
-		for seed := first; seed < first+count; seed++ {
-			t.Run(fmt.Sprint(c.Name, "/", seed), func(t *testing.T) {
-				t.Parallel()
-				result, err := c.Run(seed, plotTrace(t))
-				t.Logf("%+v", result.Toll)
-				if err != nil {
-					t.Error(err)
-				}
-			})
+	case seedsPerCore == 1: // under the race detector
+		try("apart/seat/cpu7", 1)
+	default:
+		for name, seed := range usualSlowCases {
+			try(name, seed)
 		}
 	}
-	if found != len(usualSlowCases) {
-		t.Errorf("only %d of %v are cases", found, usualSlowCases)
+}
+
+func expectUnslowed(t *testing.T, name string, seed uint64) {
+	cases := SlowCases()
+	i := slices.IndexFunc(cases, func(c SlowCase) bool { return c.Name == name })
+	if i < 0 {
+		t.Fatalf("there is no case %s", name)
+	}
+	result, err := cases[i].Run(seed, plotTrace(t))
+	t.Logf("%+v", result.Toll)
+	if err != nil {
+		t.Error(err)
 	}
 }
 
