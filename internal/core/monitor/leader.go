@@ -74,7 +74,8 @@ type leader struct {
 	inFlight   []proposal
 	proposedAt node.Ticks
 	// closedAt is the same moment on the monotonic clock.
-	closedAt time.Duration
+	closedAt   time.Duration
+	roundTimes roundTimes
 	// lastFull says that the latest round had no room for more.
 	lastFull bool
 	// flushIn is what was left, at the last flush, of the first gap for which requests wait, or 0.

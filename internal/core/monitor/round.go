@@ -36,6 +36,7 @@ type proposal struct {
 // flush closes rounds while there is work and room, and feeds the seats.
 func (l *leader) flush() {
 	l.flushIn = 0
+	l.roundTimes.settle(l.nextRound()-1-l.judge.Settled(), l.env.Now())
 	if !l.check.Passed() {
 		return
 	}
@@ -138,6 +139,7 @@ func (l *leader) submit(round *wire.Round) error {
 		return err
 	}
 	l.inFlight, l.proposedAt, l.closedAt = append(l.inFlight, proposal{at: l.ticks}), l.ticks, l.env.Now()
+	l.roundTimes.closedAt = append(l.roundTimes.closedAt, l.closedAt)
 	l.preview(&wire.Preview{Number: number, Round: data})
 	return l.replica.raft.Propose(data)
 }

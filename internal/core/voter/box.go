@@ -80,7 +80,7 @@ type contents struct {
 	// secondTry says that the leader has once had no room for them.
 	secondTry bool
 
-	// arrivedAt is for the traffic alone. Every deadline is in ticks.
+	// arrivedAt is for the traffic and the pace alone. Every deadline is in ticks.
 	arrivedAt time.Duration
 }
 

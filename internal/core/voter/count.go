@@ -196,7 +196,9 @@ func (v *Voter) release(b *box, packed []byte) {
 		v.giveUp(b) // two variants are broken alike, which is beyond the promises
 		return
 	}
-	v.traffic.voted(b, v.env.Now())
+	now := v.env.Now()
+	v.traffic.voted(b, now)
+	v.pace.turnaround.Note(now - b.arrivedAt)
 	v.answer(b, replies)
 	clear(replies)
 	v.spareReplies.give(replies, mostSpareWaiters)

@@ -1,6 +1,10 @@
 package voter
 
-import "time"
+import (
+	"time"
+
+	"ledgerline/internal/core/node"
+)
 
 // Each submission costs the leader and every seat more than the calls in it. So while busyCalls await answers,
 // calls that come in a stream are gathered for gatherTime. A stream is bursts that are under streamGap apart on
@@ -20,13 +24,17 @@ const (
 	ratedGap   = 2 * time.Millisecond
 )
 
+// At least gapsPerTurnaround of either kind fit in the time that a bundle takes.
+const gapsPerTurnaround = 8
+
 // pace spaces a voter's submissions.
 type pace struct {
 	sentAt time.Duration
 	// paidAt is when the bursts so far will have had their gaps.
 	paidAt time.Duration
 	// arrived says that the present burst has brought calls.
-	arrived bool
+	arrived    bool
+	turnaround node.Turnaround
 }
 
 func (p *pace) endBurst(now time.Duration) {
@@ -42,5 +50,6 @@ func (p *pace) left(now time.Duration, inFlight int) time.Duration {
 		return 0
 	}
 	gap := ratedGap * time.Duration(min(inFlight, ratedCalls)-busyCalls) / (ratedCalls - busyCalls)
-	return max(min(p.paidAt, p.sentAt+gatherTime)-now, p.sentAt+gap-now, 0)
+	gap = max(gap, min(p.paidAt-p.sentAt, gatherTime))
+	return max(p.sentAt+min(gap, p.turnaround.Part(gapsPerTurnaround))-now, 0)
 }

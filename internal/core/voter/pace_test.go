@@ -42,3 +42,17 @@ func TestSubmissionsAreFurtherApartTheMoreCallsAreInFlight(t *testing.T) {
 		}
 	}
 }
+
+func TestSubmissionsAreCloserOnlyWhileBundlesAreAnsweredQuickly(t *testing.T) {
+	p := pace{sentAt: time.Second, paidAt: time.Second + gatherTime}
+	for _, c := range []struct{ took, want time.Duration }{
+		{4 * time.Millisecond, 500 * time.Microsecond}, {time.Hour, ratedGap}, {8 * time.Millisecond, time.Millisecond},
+	} {
+		for range 1000 {
+			p.turnaround.Note(c.took)
+		}
+		if got := p.left(time.Second+1, ratedCalls).Round(10 * time.Microsecond); got != c.want {
+			t.Errorf("bundles that take %v are %v apart, and not %v", c.took, got, c.want)
+		}
+	}
+}
