@@ -200,6 +200,7 @@ func run(kit *Kit, build Build) error {
 		return err
 	}
 	if self.Kind != node.Executor {
+		askForShortSlices()
 		go fitThreads(self.Kind)
 	}
 	return loop.run(actor)
