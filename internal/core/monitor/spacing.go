@@ -23,9 +23,9 @@ type gap struct {
 
 var (
 	// A round costs six syncs and some thirty messages.
-	roundSpacing = spacing{busy: gap{1800 * time.Microsecond, 64}, rated: gap{4 * time.Millisecond, 512}, parts: 6}
+	roundSpacing = spacing{busy: gap{1800 * time.Microsecond, 64}, rated: gap{4 * time.Millisecond, 512}, parts: 8}
 	// A batch of reads costs a dozen messages and three signatures.
-	readSpacing = spacing{busy: gap{900 * time.Microsecond, 32}, rated: gap{2 * time.Millisecond, 160}, parts: 12}
+	readSpacing = spacing{busy: gap{900 * time.Microsecond, 32}, rated: gap{2 * time.Millisecond, 160}, parts: 16}
 )
 
 // busyRounds in flight get the gap of busy clients at least. A slow disk would otherwise be given many small ones.

@@ -47,7 +47,7 @@ func TestTheBeatIsQuickOnlyWhileRoundsAreSettledQuickly(t *testing.T) {
 	for _, c := range []struct {
 		lag  uint64
 		want time.Duration
-	}{{6, time.Millisecond}, {12, 2 * time.Millisecond}, {1 << 40, roundSpacing.rated.length}, {6, time.Millisecond}} {
+	}{{8, time.Millisecond}, {16, 2 * time.Millisecond}, {1 << 40, roundSpacing.rated.length}, {8, time.Millisecond}} {
 		if got := gapAfter(c.lag); got != c.want {
 			t.Errorf("rounds that take %d ms are %v apart, and not %v", c.lag, got, c.want)
 		}

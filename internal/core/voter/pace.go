@@ -25,7 +25,7 @@ const (
 )
 
 // At least gapsPerTurnaround of either kind fit in the time that a bundle takes.
-const gapsPerTurnaround = 8
+const gapsPerTurnaround = 10
 
 // pace spaces a voter's submissions.
 type pace struct {

@@ -46,7 +46,7 @@ func TestSubmissionsAreFurtherApartTheMoreCallsAreInFlight(t *testing.T) {
 func TestSubmissionsAreCloserOnlyWhileBundlesAreAnsweredQuickly(t *testing.T) {
 	p := pace{sentAt: time.Second, paidAt: time.Second + gatherTime}
 	for _, c := range []struct{ took, want time.Duration }{
-		{4 * time.Millisecond, 500 * time.Microsecond}, {time.Hour, ratedGap}, {8 * time.Millisecond, time.Millisecond},
+		{5 * time.Millisecond, 500 * time.Microsecond}, {time.Hour, ratedGap}, {10 * time.Millisecond, time.Millisecond},
 	} {
 		for range 1000 {
 			p.turnaround.Note(c.took)
