@@ -367,6 +367,7 @@ func (mgr *Manager) logNext() bool {
 
 func (mgr *Manager) apply(c *wire.Certificate, changes record.Batch) {
 	mgr.queued = c.Number
+	mgr.resync.pass(c.Number, changes)
 	missing := mgr.resync.missing()
 	audit := c.Audit != nil && mgr.whole() && c.Number > mgr.auditAfter && (mgr.executing || c.Number+staleAudit > mgr.view.GetCertified())
 	leastMark := mgr.leastMarkAt(c.Number)

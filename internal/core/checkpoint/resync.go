@@ -32,7 +32,7 @@ const (
 // resync rebuilds a store while the cell goes on writing. From the start it
 // applies each new checkpoint to the keys that it has; the keys that it lacks
 // lie in lanes, each of which shrinks by one range at a time. A range is loaded
-// when the store is at exactly the checkpoint that its sources scanned it at.
+// once the store has reached the checkpoint that its sources scanned it at.
 // So there is no backlog to outrun, and nothing to heal afterwards.
 type resync struct {
 	// lanes are in key order.
@@ -42,10 +42,12 @@ type resync struct {
 	// askedFor is the last checkpoint for which ranges were named.
 	askedFor uint64
 	askedAt  node.Ticks
-	// freed says that a range has since been loaded before the checkpoint after its own. Its lane may go on at once.
+	// freed says that a range has since been loaded. Its lane may go on at once.
 	freed   bool
 	loading int
 	windows map[string]*window
+	// passed has the changes of the latest checkpoints, for the ranges that come late.
+	passed map[uint64]record.Batch
 	// copied is set once the store is whole. The resync ends when that is durable.
 	copied bool
 	// flushed is set once the store has been told to make it so at once.
@@ -96,7 +98,7 @@ type watermark struct {
 }
 
 func newResync(missing []span, now node.Ticks, resumed bool) *resync {
-	r := &resync{resumed: resumed, windows: map[string]*window{}, meter: newMeter(tally{}, now)}
+	r := &resync{resumed: resumed, windows: map[string]*window{}, passed: map[uint64]record.Batch{}, meter: newMeter(tally{}, now)}
 	for _, s := range missing {
 		r.lanes = append(r.lanes, &lane{span: s})
 	}
@@ -117,11 +119,6 @@ func (r *resync) missing() (spans []span) {
 func (r *resync) awaitsFellow(now node.Ticks) bool {
 	stopped := now-r.meter.advancedAt > 2*node.Second
 	return stopped && slices.ContainsFunc(r.lanes, func(l *lane) bool { return l.doubt != nil && l.doubt.awaitsFellow })
-}
-
-// holdsAt reports whether the store must stay at a checkpoint for a range to be loaded.
-func (r *resync) holdsAt(checkpoint uint64) bool {
-	return r != nil && slices.ContainsFunc(r.lanes, func(l *lane) bool { return l.request != nil && l.request.Checkpoint == checkpoint })
 }
 
 // considerResync acts when the store can no longer catch up by checkpoints. Only
@@ -190,7 +187,7 @@ func (mgr *Manager) stepResync() {
 		switch {
 		case l.request == nil:
 		case !slices.ContainsFunc(l.sources, func(s *source) bool { return s.answer == nil }):
-			if l.request.Checkpoint == mgr.queued {
+			if l.request.Checkpoint <= mgr.queued {
 				mgr.load(l)
 			}
 		case mgr.ticks > l.deadline:
@@ -296,9 +293,10 @@ func (mgr *Manager) askForRange(l *lane, checkpoint uint64) {
 	mgr.addWitnesses(l)
 }
 
-// load puts a lane's range in the store, which is at the range's checkpoint.
+// load puts a lane's range in the store, which has reached the range's checkpoint.
 func (mgr *Manager) load(l *lane) {
 	r, answer, ok := mgr.resync, l.sources[0].answer, mgr.attested(l)
+	later := r.between(l.request.Checkpoint, mgr.queued)
 	l.request, l.sources = nil, nil
 	if !ok {
 		return
@@ -314,11 +312,11 @@ func (mgr *Manager) load(l *lane) {
 	mark := &watermark{checkpoint: mgr.queued, missing: r.missing()}
 	r.watermarks = append(r.watermarks, mark)
 	r.loading++
-	r.freed = r.freed || mgr.queued == mgr.certified
+	r.freed = true
 	var counted tally
 	var took time.Duration
 	mgr.onStore(func() (err error) {
-		records := record.Batch(answer.Records)
+		records := updated(answer.Records, loaded, later)
 		counted = count(records)
 		if r.resumed {
 			records, err = mgr.overLeftovers(loaded, records)

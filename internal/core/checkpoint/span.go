@@ -63,6 +63,23 @@ func scan(store variant.Store, s span, limit int) (records record.Batch, next []
 	return records, next, err
 }
 
+// before returns the part of a sorted batch that precedes a key.
+func before(b record.Batch, key []byte) record.Batch {
+	rest := b
+	for c, after, ok := rest.Next(); ok && bytes.Compare(c.Key, key) < 0; c, after, ok = rest.Next() {
+		rest = after
+	}
+	return b[:len(b)-len(rest)]
+}
+
+// within returns the part of a sorted batch that lies in a span.
+func within(b record.Batch, s span) record.Batch {
+	if b = b[len(before(b, s.start)):]; len(s.end) == 0 {
+		return b
+	}
+	return before(b, s.end)
+}
+
 // without returns the changes that lie in none of the spans, which are in order.
 func without(changes record.Batch, spans []span) record.Batch {
 	if len(spans) == 0 {
