@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"maps"
 	"math/bits"
 	"slices"
 
@@ -200,4 +201,16 @@ func (g *Gauge) hearsHonest(p *path) bool {
 		variant = e.Variant
 	}
 	return false
+}
+
+// Unprobed returns the executors whose machines have neither a monitor nor two variants, so that no gauge ever goes by their links.
+func Unprobed(cell *node.Cell) (executors []string) {
+	monitors := slices.Collect(maps.Values(cell.MonitorMachines))
+	for _, m := range cell.Executors {
+		isOther := func(other node.Member) bool { return other.Machine == m.Machine && other.Variant != m.Variant }
+		if !slices.Contains(monitors, m.Machine) && !slices.ContainsFunc(cell.Executors, isOther) {
+			executors = append(executors, m.ID)
+		}
+	}
+	return executors
 }

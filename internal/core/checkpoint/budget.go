@@ -32,7 +32,13 @@ func (mgr *Manager) isPaced(peer string) bool {
 			return false
 		}
 	}
-	return slices.Contains(mgr.distant, peer)
+	return slices.Contains(mgr.distant, peer) && mgr.meetsProbes(peer)
+}
+
+// meetsProbes reports whether what a peer sends can share a link with the gauge's probes. If not, it is not the cause of any delay that they show.
+func (mgr *Manager) meetsProbes(peer string) bool {
+	siteOf := func(id string) string { return mgr.view.Member(id).GetProcess().GetSite() }
+	return !slices.Contains(mgr.unprobed, peer) || !slices.Contains(mgr.unprobed, mgr.self.ID) || siteOf(peer) != siteOf(mgr.self.ID)
 }
 
 func (mgr *Manager) isChallenged(seat int) bool {

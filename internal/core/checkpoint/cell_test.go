@@ -51,6 +51,8 @@ type cell struct {
 	rangeBytes int
 	// afterJob, unless nil, is called each time that a worker has finished a job.
 	afterJob func(*executor)
+	// delays, unless nil, is given each answer to a range, and the way to deliver it.
+	delays func(from *executor, deliver func())
 }
 
 // executor is a store manager with its store. An active one is handed each checkpoint's changes.
@@ -233,8 +235,13 @@ func (c *cell) deliver(from *executor, letter nodetest.Letter) {
 		from.swept = letter.GetStatement().Subject
 	}
 	for _, to := range c.executors {
-		if to.env.Self().ID == letter.To && !to.away && !from.away {
-			to.Receive(from.env.Self(), letter.Message)
+		receive := func() { to.Receive(from.env.Self(), letter.Message) }
+		switch {
+		case to.env.Self().ID != letter.To || to.away || from.away:
+		case c.delays != nil && letter.GetRange() != nil:
+			c.delays(from, receive)
+		default:
+			receive()
 		}
 	}
 }

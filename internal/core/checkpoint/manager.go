@@ -90,11 +90,11 @@ type Manager struct {
 	// itself made, since a variant may keep tables that its store and its machine share.
 	machines machineNumber
 	// budget is for the checkpoints and ranges that come from the distant executors.
-	budget  bulk.Budget
-	distant []string
-	fetcher fetcher
-	server  server
-	resync  *resync
+	budget            bulk.Budget
+	distant, unprobed []string
+	fetcher           fetcher
+	server            server
+	resync            *resync
 	// stranded is set while the store waits for its warden to set it aside.
 	stranded bool
 	// offChain is set from the refusal of a certificate until a checkpoint is next applied. The folder keeps it in standingFile.
@@ -126,7 +126,8 @@ func New(env node.Env, cell *node.Cell, open func() (variant.Store, error)) *Man
 		self: node.Member{ID: env.Self().ID, Variant: env.Self().Variant},
 		env:  env, open: open, storing: env.NewWorker("store"), logging: env.NewWorker("log"),
 		certificates: map[uint64]*wire.Certificate{}, held: map[uint64]*held{},
-		fetcher: newFetcher(), server: newServer(), turn: turnOf(env.Self().ID, cell), distant: distantIn(cell, env.Self().ID),
+		fetcher: newFetcher(), server: newServer(), turn: turnOf(env.Self().ID, cell),
+		distant: distantIn(cell, env.Self().ID), unprobed: bulk.Unprobed(cell),
 	}
 	mgr.rangeBytes = cmp.Or(cell.RangeBytes, usualRangeBytes)
 	mgr.partBytes = mgr.rangeBytes / partsPerRange
@@ -311,6 +312,7 @@ func (mgr *Manager) Tick() {
 	}
 	mgr.readOlder()
 	mgr.tickWindows()
+	mgr.serveRanges()
 	if mgr.ticks%node.Tenth == 0 {
 		mgr.forget()
 		mgr.considerResync()

@@ -21,6 +21,7 @@ func (mgr *Manager) Start(base uint64, started func(variant.Machine, *wire.Certi
 	}
 	mgr.executing = true
 	mgr.machines++
+	mgr.server.starts.Add(1)
 	mgr.fetcher.abandon("")
 	var machine variant.Machine
 	mgr.onStore(func() (err error) {

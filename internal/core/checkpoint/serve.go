@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
@@ -20,12 +21,9 @@ const (
 	requestBytes = 16 << 10
 	// maxLogReads bounds the reads that can delay this executor's own checkpoints.
 	maxLogReads = fetchAhead
-	// Ranges are served at checkpoints up to rangeHorizon ahead, and only by a
-	// store less than rangeLag behind. One with a backlog serves fewer at each.
-	rangeHorizon      = 16
-	rangeLag          = 8
-	rangesOnStandby   = 8
-	rangesWhenPressed = 2
+	// Ranges are served at checkpoints up to rangeHorizon ahead, and only by a store less than rangeLag behind.
+	rangeHorizon = 16
+	rangeLag     = 8
 )
 
 // server answers peers' requests for checkpoints and ranges.
@@ -39,18 +37,23 @@ type server struct {
 	ranges []rangeOrder
 	// scanning counts those handed to the store, by the variant that asked.
 	scanning map[string]int
-	// scanned counts all that were at the checkpoint scannedAt, finished or not.
+	// scanned counts all that were since renewedAt, at the checkpoint scannedAt, finished or not.
 	scanned   map[string]int
 	scannedAt uint64
+	renewedAt node.Ticks
+	// starts counts the machines that have been started, for the storing worker to read.
+	starts *atomic.Uint64
 }
 
 type rangeOrder struct {
 	peer *node.Peer
 	*wire.RangeRequest
+	// starts is the server's count when the order came.
+	starts uint64
 }
 
 func newServer() server {
-	return server{spent: map[string]int{}, scanning: map[string]int{}, scanned: map[string]int{}}
+	return server{spent: map[string]int{}, scanning: map[string]int{}, scanned: map[string]int{}, starts: new(atomic.Uint64)}
 }
 
 func (s *server) tick() {
@@ -70,11 +73,7 @@ func (s *server) charge(peer string, bytes int) bool {
 // acceptRange books a range for its checkpoint, so that no snapshot is ever held.
 func (mgr *Manager) acceptRange(peer *node.Peer, request *wire.RangeRequest) {
 	s := &mgr.server
-	self := mgr.view.Member(mgr.self.ID)
-	most := mgr.rangesServed(self)
-	// A range at the present checkpoint is scanned at once, so bookings do not bound those. A cell that has stopped has no other.
-	hadShare := request.Checkpoint == s.scannedAt && s.scanned[peer.Variant] >= most
-	sparesSeat := hadShare && self.GetRole() == wire.Member_ACTIVE && !mgr.cellHasStopped()
+	most := mgr.rangesServed(mgr.view.Member(mgr.self.ID))
 	// A peer cannot tell the answers to equal requests apart, so to refuse one would refuse them all.
 	isSame := func(order rangeOrder) bool {
 		return order.peer.ID == peer.ID && proto.Equal(order.RangeRequest, request)
@@ -82,13 +81,14 @@ func (mgr *Manager) acceptRange(peer *node.Peer, request *wire.RangeRequest) {
 	if !s.charge(peer.ID, 0) || slices.ContainsFunc(s.ranges, isSame) {
 		return
 	}
+	order := rangeOrder{peer, request, s.starts.Load()}
 	if !mgr.whole() || request.Checkpoint < mgr.queued || request.Checkpoint > mgr.queued+rangeHorizon ||
-		mgr.applied+rangeLag < mgr.certified || s.scanning[peer.Variant] >= 2*most || sparesSeat ||
+		mgr.applied+rangeLag < mgr.certified || s.scanning[peer.Variant] >= 2*most ||
 		int(request.LimitBytes) > mgr.rangeBytes || len(request.Start)+len(request.End) > 2*maxKeyBytes {
-		mgr.refuseRange(rangeOrder{peer, request})
+		mgr.refuseRange(order)
 		return
 	}
-	s.ranges = append(s.ranges, rangeOrder{peer, request})
+	s.ranges = append(s.ranges, order)
 	booked := slices.DeleteFunc(slices.Clone(s.ranges), func(order rangeOrder) bool { return order.Checkpoint != request.Checkpoint })
 	if len(booked) > most {
 		loser := loserOf(booked)
@@ -122,25 +122,44 @@ func (mgr *Manager) refuseRange(order rangeOrder) {
 	mgr.env.Send(order.peer.ID, &wire.Message{Body: &wire.Message_Range{Range: &wire.Range{Request: order.RangeRequest}}})
 }
 
-// serveRanges scans the ranges booked for the checkpoint last queued for the store.
+// serveRanges scans the ranges booked for the checkpoint last queued for the store. Bookings do not bound
+// those that come after it, so a variant has its share of them once for each checkpoint, or as often in a cell that has stopped.
 func (mgr *Manager) serveRanges() {
 	s := &mgr.server
-	if s.scannedAt != mgr.queued {
-		s.scannedAt = mgr.queued
+	isNew := s.scannedAt != mgr.queued
+	if isNew || mgr.cellHasStopped() && mgr.ticks-s.renewedAt >= checkpointTicks {
+		s.scannedAt, s.renewedAt = mgr.queued, mgr.ticks
 		clear(s.scanned)
 	}
 	s.ranges = slices.DeleteFunc(s.ranges, func(order rangeOrder) bool {
-		if order.Checkpoint != mgr.queued {
-			return order.Checkpoint < mgr.queued
+		switch {
+		case order.Checkpoint < mgr.queued:
+			mgr.refuseRange(order)
+		case order.Checkpoint == mgr.queued && (isNew || s.scanned[order.peer.Variant] < mgr.rangesServed(mgr.view.Member(mgr.self.ID))):
+			mgr.serveRange(order)
+		default:
+			return false
 		}
-		answer := &wire.Range{Request: order.RangeRequest}
-		s.scanning[order.peer.Variant]++
-		s.scanned[order.peer.Variant]++
-		mgr.onStore(func() error { return mgr.scanRange(answer) }, func() {
-			s.scanning[order.peer.Variant]--
-			mgr.env.Send(order.peer.ID, &wire.Message{Body: &wire.Message_Range{Range: answer}})
-		})
 		return true
+	})
+}
+
+// serveRange hands a scan to the store. A machine that is started meanwhile waits only for the scans that a
+// challenger would have accepted. Those include any range in doubt, which a resync asks for first.
+func (mgr *Manager) serveRange(order rangeOrder) {
+	s, variant := &mgr.server, order.peer.Variant
+	answer := &wire.Range{Request: order.RangeRequest}
+	s.scanning[variant]++
+	s.scanned[variant]++
+	yields := s.scanned[variant] > rangesWhenPressed
+	mgr.onStore(func() error {
+		if yields && s.starts.Load() != order.starts {
+			return nil
+		}
+		return mgr.scanRange(answer)
+	}, func() {
+		s.scanning[variant]--
+		mgr.env.Send(order.peer.ID, &wire.Message{Body: &wire.Message_Range{Range: answer}})
 	})
 }
 

@@ -46,7 +46,7 @@ func (mgr *Manager) trusts(peers []*wire.Member) bool {
 }
 
 // pickSources returns some of the peers: of up to that many variants and at least
-// two, standbys before actives, and those before any that is held back; or the one copy that is trusted; or nil.
+// two, standbys first, then holders, challengers and any that is held back; or the one copy that is trusted; or nil.
 func (mgr *Manager) pickSources(peers []*wire.Member, variants int, first string) (sources []*source) {
 	if mgr.trusts(peers) {
 		return []*source{{id: mgr.view.Trusted}}
@@ -56,6 +56,8 @@ func (mgr *Manager) pickSources(peers []*wire.Member, variants int, first string
 		case m.Id == first:
 			return -1
 		case mgr.keepsWaiting(m):
+			return int(mgr.avoided(m.Id) + 3*node.Second)
+		case m.Challenges != 0:
 			return int(mgr.avoided(m.Id) + 2*node.Second)
 		case m.Role == wire.Member_ACTIVE:
 			return int(mgr.avoided(m.Id) + node.Second)

@@ -1,11 +1,10 @@
 package checkpoint
 
 import (
-	"cmp"
 	"slices"
 	"testing"
-	"time"
 
+	"ledgerline/internal/core/bulk"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 )
@@ -14,9 +13,9 @@ import (
 // one worker applies a checkpoint, and then scans the ranges that are booked for it.
 type sourcedBench struct {
 	*wiredBench
-	workers         map[string]*worker
-	trip, busyUntil node.Ticks
-	// arrivals are the answers on their way, by the tick at which they arrive.
+	workers   map[string]*worker
+	busyUntil node.Ticks
+	// arrivals are the answers on their way and the jobs of its store, by the tick at which they end.
 	arrivals map[node.Ticks][]func()
 }
 
@@ -29,6 +28,8 @@ type worker struct {
 
 // These are about what the variants take under the rated load.
 const applyTicks, scanTicks, loadTicks = node.Tenth / 2, node.Tenth / 5, node.Tenth / 4
+
+const tripTicks = node.Tenth / 10
 
 // newSourcedBench rebuilds a copy of variant a in the default pool. Each variant's first copy has a seat, but d's.
 func newSourcedBench() *sourcedBench {
@@ -103,7 +104,7 @@ func (b *sourcedBench) work(m *wire.Member, w *worker) {
 		request := w.booked[i]
 		w.booked, w.busyUntil = slices.Delete(w.booked, i, i+1), now+w.slowness*scanTicks
 		w.scans++
-		b.arrivals[w.busyUntil+b.trip] = append(b.arrivals[w.busyUntil+b.trip], func() { b.answer(m.Id, request) })
+		b.arrivals[w.busyUntil+tripTicks] = append(b.arrivals[w.busyUntil+tripTicks], func() { b.answer(m.Id, request) })
 	case m.Status.Applied < b.manager.certified:
 		m.Status.Applied++
 		w.busyUntil = now + w.slowness*applyTicks
@@ -111,19 +112,65 @@ func (b *sourcedBench) work(m *wire.Member, w *worker) {
 }
 
 func TestOneSlowSourceDoesNotSlowAResync(t *testing.T) {
-	for _, challenger := range []string{"", "d1"} {
-		var usual int
-		for _, slowness := range []node.Ticks{1, 2, 3, 4, 10} {
-			for _, id := range []string{"a2", "b2", "d2"} {
+	usual := newSourcedBench().run()
+	for _, slowness := range []node.Ticks{2, 3, 4} {
+		for _, id := range []string{"a2", "b2", "d2"} {
+			for challenges := range uint32(2) {
 				b := newSourcedBench()
-				b.workers[id].slowness, b.trip = slowness, node.Ticks(10*time.Millisecond/node.Tick)
-				if challenger != "" {
-					b.manager.view.Member(challenger).Challenges = 1
-				}
+				b.workers[id].slowness, b.manager.view.Member("d1").Challenges = slowness, challenges
 				got := b.run()
-				usual = cmp.Or(usual, got)
-				t.Logf("challenger %q, %s %d times as slow: %d MB/s; seats scan %d, d1 %d", challenger, id, slowness, got, b.workers["a1"].scans+b.workers["b1"].scans+b.workers["c1"].scans, b.workers["d1"].scans)
+				if t.Logf("%s takes %d times as long, beside %d challengers: %d MB/s of %d", id, slowness, challenges, got, usual); got < usual*9/10 {
+					t.Fail()
+				}
 			}
+		}
+	}
+}
+
+func TestAResyncLeavesASuccessorAloneWhileOthersCanServe(t *testing.T) {
+	b := newSourcedBench()
+	b.manager.view.Voting, b.manager.view.Member("d1").Challenges = wire.SeatCount-1, 1
+	b.manager.Link(&node.Peer{ID: "d2"}, false)
+	if got := b.run(); got < 150 || b.workers["d1"].scans > 0 {
+		t.Errorf("it copies %d MB/s, and the successor scanned %d ranges", got, b.workers["d1"].scans)
+	}
+}
+
+func TestASuccessorThatMustVouchScansFewRanges(t *testing.T) {
+	b := newSourcedBench()
+	b.manager.view.Voting, b.manager.view.Member("d1").Challenges = wire.SeatCount-1, 1
+	for _, gone := range []string{"a1", "a2", "b2", "c2", "d2"} {
+		b.manager.Link(&node.Peer{ID: gone}, false)
+	}
+	if got := b.run(); got == 0 || b.workers["d1"].scans > rangesWhenPressed*int(b.manager.certified) {
+		t.Errorf("it copies %d MB/s, and the successor scanned %d ranges at %d checkpoints", got, b.workers["d1"].scans, b.manager.certified)
+	}
+}
+
+// The gauge goes by the links to monitors, and to machines with two variants.
+func TestAResyncYieldsOnlyToLinksThatItCanCrowd(t *testing.T) {
+	for name, test := range map[string]struct {
+		machine, site string
+		yields        bool
+	}{
+		"on a machine of its own": {"own", "", false},
+		"beside a monitor":        {"m1", "", true},
+		"beside another variant":  {"b1", "", true},
+		"in another site":         {"own", "west", true},
+	} {
+		b := newSourcedBench()
+		mgr, cell := b.manager, &node.Cell{MonitorMachines: map[string]string{"m1": "m1"}}
+		for _, m := range mgr.view.Members {
+			cell.Executors = append(cell.Executors, node.Member{ID: m.Id, Variant: m.Variant, Machine: m.Id})
+		}
+		mgr.self.ID, mgr.view.Crowded = "a3", true
+		cell.Executors = append(cell.Executors, node.Member{ID: "a3", Variant: "a", Machine: test.machine})
+		mgr.distant, mgr.unprobed = distantIn(cell, "a3"), bulk.Unprobed(cell)
+		mgr.view.Members = append(mgr.view.Members, &wire.Member{Id: "a3", Variant: "a", Status: new(wire.Status), Process: &wire.Process{Site: test.site}})
+		b.workers["a3"] = &worker{slowness: 1}
+		mgr.Link(&node.Peer{ID: "b1"}, false)
+		if got := b.run(); test.yields && got > 0 || !test.yields && got < 150 {
+			t.Errorf("%s it copies %d MB/s while the leader's probes are late", name, got)
 		}
 	}
 }

@@ -27,12 +27,6 @@ const (
 	queueTicks = node.Second / 2
 	// A source that has lost a request, as in a resync of its own, never answers it.
 	forgiveTicks = 2 * rangeTicks
-
-	// So many ranges are asked for at each checkpoint: the most, unless the seats are overloaded.
-	mostRanges  = 9
-	leastRanges = 2
-	// trailMs is by how much a seat's backlog may be older than the usual round, before it is spared.
-	trailMs = 50
 )
 
 // window bounds the records that one source has been asked for, and has yet to deliver.
@@ -199,25 +193,4 @@ func (r *resync) booked(peer string, checkpoint uint64) (ranges int) {
 		}
 	}
 	return ranges
-}
-
-// rangesServed is how many an executor serves at one checkpoint. Its scans take turns with its checkpoints,
-// and share its processors with its rounds. An empty seat matters more than an active's ease.
-func (mgr *Manager) rangesServed(m *wire.Member) int {
-	view := mgr.view
-	backlog := view.GetBudget().GetFull() || m.GetLagMs() > view.GetWaitMs()+trailMs
-	pressed := m.GetChallenges() != 0 || m.GetRole() == wire.Member_ACTIVE && backlog
-	if pressed && view.Voting == wire.SeatCount || m.GetStatus().GetApplied()+rangeLag/2 < view.GetCertified() {
-		return rangesWhenPressed
-	}
-	return rangesOnStandby
-}
-
-// rangesWanted is how many ranges a resync asks for at the next checkpoint. Work waits at the leader now and then in any busy cell, so it gives way only
-// once rounds take longer than the distance explains. That goes by the second-fastest seat, so no liar can bring it about.
-func (mgr *Manager) rangesWanted() int {
-	if view := mgr.view; view.GetBudget().GetFull() && view.WaitMs > 2*view.DistanceMs+trailMs {
-		return leastRanges
-	}
-	return mostRanges
 }

@@ -125,7 +125,7 @@ func TestAResyncYieldsToTheSeatsBacklogAndNotToDistance(t *testing.T) {
 	const fast = 2e9
 	b := newWiredBench("a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2")
 	view := b.manager.view
-	view.WaitMs = 200
+	view.WaitMs, view.Seats = 200, []*wire.Seat{{Executor: "a1"}}
 	b.run(5, fast)
 	easy := b.run(5, fast)
 	view.Budget = &wire.Budget{Full: true}
@@ -133,6 +133,11 @@ func TestAResyncYieldsToTheSeatsBacklogAndNotToDistance(t *testing.T) {
 	pressed := b.run(5, fast)
 	if easy < 200e6 || pressed > easy/4 || pressed == 0 {
 		t.Errorf("it copies %d MB/s while rounds take long, and %d while work waits for the seats", easy/1e6, pressed/1e6)
+	}
+	b.manager.distant = []string{"a1"}
+	b.run(5, fast)
+	if apart := b.run(5, fast); apart < easy*9/10 {
+		t.Errorf("it copies %d MB/s while work waits for seats on other machines", apart/1e6)
 	}
 }
 
