@@ -370,13 +370,13 @@ func (mgr *Manager) logNext() bool {
 func (mgr *Manager) apply(c *wire.Certificate, changes record.Batch) {
 	mgr.queued = c.Number
 	mgr.resync.pass(c.Number, changes)
-	missing := mgr.resync.missing()
+	changes = without(changes, mgr.resync.missing())
 	audit := c.Audit != nil && mgr.whole() && c.Number > mgr.auditAfter && (mgr.executing || c.Number+staleAudit > mgr.view.GetCertified())
 	leastMark := mgr.leastMarkAt(c.Number)
 	var oldest uint64
 	var digest *wire.Statement
 	mgr.onStore(func() (err error) {
-		if err = mgr.applyToStore(c, without(changes, missing)); err == nil && audit {
+		if err = mgr.applyToStore(c, changes); err == nil && audit {
 			digest, err = mgr.audit(c)
 		}
 		oldest, _ = mgr.store.Marks()

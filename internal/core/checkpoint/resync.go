@@ -313,11 +313,11 @@ func (mgr *Manager) load(l *lane) {
 	r.watermarks = append(r.watermarks, mark)
 	r.loading++
 	r.freed = true
-	var counted tally
+	// The storing worker bounds a resync's pace, so it is left only what needs the store.
+	records := updated(answer.Records, loaded, later)
+	counted := count(records)
 	var took time.Duration
 	mgr.onStore(func() (err error) {
-		records := updated(answer.Records, loaded, later)
-		counted = count(records)
 		if r.resumed {
 			records, err = mgr.overLeftovers(loaded, records)
 		}
