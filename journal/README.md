@@ -10,7 +10,7 @@ what went wrong. Figures from a "shared" or "busy" machine are good for proporti
 | **Time** | [time-and-entropy](time-and-entropy.md), [wall-time](wall-time.md), [time-in-doubt](time-in-doubt.md), [stamps-ahead-of-proof](stamps-ahead-of-proof.md) |
 | **Leaders and elections** | [the-fittest-monitor-leads](the-fittest-monitor-leads.md), [harmless-elections](harmless-elections.md), [followers-leave](followers-leave.md), [a-lost-site](a-lost-site.md) |
 | **Monitors that come back** | [coming-back](coming-back.md), [no-demotion](no-demotion.md), [stale-logs](stale-logs.md), [high-water-marks](high-water-marks.md), [twin-machines](twin-machines.md), [permits-to-begin](permits-to-begin.md), [lives](lives.md), [revocations-before-serving](revocations-before-serving.md) |
-| **Seats and copies** | [overtaking](overtaking.md), [keeping-the-pace](keeping-the-pace.md), [votes-that-last](votes-that-last.md), [resync](resync.md), [bulk-transfers](bulk-transfers.md), [absence](absence.md), [custody](custody.md), [rearguard](rearguard.md), [giving-up-a-copy](giving-up-a-copy.md), [four-by-default](four-by-default.md) |
+| **Seats and copies** | [overtaking](overtaking.md), [keeping-the-pace](keeping-the-pace.md), [votes-that-last](votes-that-last.md), [resync](resync.md), [bulk-transfers](bulk-transfers.md), [rebuilds-beside-the-load](rebuilds-beside-the-load.md), [absence](absence.md), [custody](custody.md), [rearguard](rearguard.md), [giving-up-a-copy](giving-up-a-copy.md), [four-by-default](four-by-default.md) |
 | **Built both ways** | [standbys](standbys.md), [timer-reports](timer-reports.md), [tallying-timers](tallying-timers.md), [overlapped-sync](overlapped-sync.md), [reads-outside-the-log](reads-outside-the-log.md), [checkpoint-interval](checkpoint-interval.md), [lateness-deadline](lateness-deadline.md) |
 | **Speed: measurements** | [against-the-release](against-the-release.md), [earlier-benchmarks](earlier-benchmarks.md), [one-machine](one-machine.md), [where-a-request-waits](where-a-request-waits.md), [what-faults-cost](what-faults-cost.md), [cost-of-the-fixes](cost-of-the-fixes.md), [cost-of-rules-8](cost-of-rules-8.md), [the-second-variants-in-a-cell](the-second-variants-in-a-cell.md), [load-generator](load-generator.md), [etcd-mapping](etcd-mapping.md) |
 | **Speed: a request's path** | [previews](previews.md), [checkpoint-turns](checkpoint-turns.md), [the-seats-host](the-seats-host.md), [wake-ups](wake-ups.md), [paying-for-work](paying-for-work.md), [a-slower-beat](a-slower-beat.md), [one-intake](one-intake.md), [outside-the-variants](outside-the-variants.md), [links](links.md), [reading-in-batches](reading-in-batches.md), [gateway-costs](gateway-costs.md) |

@@ -89,7 +89,7 @@ type Manager struct {
 	// machines counts those that have been started. The store takes only what the running one has
 	// itself made, since a variant may keep tables that its store and its machine share.
 	machines machineNumber
-	// budget is for the checkpoints and ranges that come from the distant executors.
+	// budget is for the checkpoints and ranges that come from the distant executors, unless both ends are unprobed.
 	budget            bulk.Budget
 	distant, unprobed []string
 	fetcher           fetcher
@@ -303,6 +303,9 @@ func (mgr *Manager) Link(peer *node.Peer, up bool) {
 func (mgr *Manager) Tick() {
 	mgr.ticks++
 	mgr.budget.Tick(mgr.view.GetCrowded())
+	if mgr.resync != nil {
+		mgr.resync.meter.miss(mgr.env.Missed())
+	}
 	mgr.server.tick()
 	mgr.tickParts()
 	mgr.refuseRangesIfHeld()

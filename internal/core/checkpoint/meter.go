@@ -125,6 +125,13 @@ func (m *meter) advance(t tally, now node.Ticks) {
 	}
 }
 
+// miss counts ticks that were left out. A resync keeps the loop so busy that its pace would otherwise seem far better than it is.
+func (m *meter) miss(ticks node.Ticks) {
+	m.startedAt -= ticks
+	m.earlier.at -= ticks
+	m.later.at -= ticks
+}
+
 // bytesLeft is an estimate. The accounts, which are copied first, say how many entries and backlinks there
 // are, and those are nearly all of most states. Of the other tables it knows only that each lane has some left.
 func (r *resync) bytesLeft() float64 {

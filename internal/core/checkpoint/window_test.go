@@ -181,3 +181,21 @@ func TestAResyncFromOtherMachinesYieldsToDelayAndToNothingElse(t *testing.T) {
 		t.Errorf("it copies %d MB/s in a cell that is busy but prompt, and %d kB/s while links are crowded", busy/1e6, crowded/1e3)
 	}
 }
+
+type busyLoop struct{ *bench }
+
+func (busyLoop) Missed() node.Ticks { return 1 }
+
+func TestTheTimeLeftCountsTicksThatWereLeftOut(t *testing.T) {
+	b := newBench()
+	mgr := b.manager
+	mgr.env, mgr.resync = busyLoop{b}, newResync([]span{{[]byte{entryTable}, []byte{entryTable + 1}}}, 0, false)
+	for range 5 * node.Second {
+		mgr.Tick()
+	}
+	half := amount{Records: 1000, Bytes: 90_000}
+	mgr.resync.meter.advance(tally{All: half, Entries: half, Files: 2 * half.Records}, mgr.ticks)
+	if left := mgr.resync.progress(mgr.ticks).SecondsLeft; left != 10 {
+		t.Errorf("half took 10 s, and the rest is said to take %d", left)
+	}
+}
