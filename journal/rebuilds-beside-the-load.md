@@ -26,7 +26,7 @@ No message changes, and a range is believed by the same rules.
 **A late range is brought up to date** (`late.go`). The store used to stay at a range's checkpoint until all three sources had answered, so one slow source held up all forty lanes.
 It now goes on, and merges the certified changes since then into the range. It still stops after six checkpoints, which are in memory anyway.
 
-In a model with timed workers, one standby took two to four times as long as the others. The old code kept 85 to 96% of its pace, and this change alone 95 to 99%. The model's clean pace is 200 MB/s.
+In a model with timed workers, one standby took two to four times as long as the others. The old code kept 85% of its pace at worst, and with this change alone 95%. The model's clean pace is 200 MB/s.
 
 **A resync gives way only where it costs something.** It yields to an overloaded cell only if a seat shares its machine: seats that are sources spare themselves, as before. In the model that is 201 MB/s in place of 46.
 It follows the gauge only if its ranges can cross a link that is probed, which takes a monitor or two variants at one end, or two sites. The gauge never went by the other links, so none of them has lost a guard.
@@ -59,7 +59,7 @@ The six cores were full, and the machine was crowded with other work. So these s
 ## What stands in the way
 
 - **`Load`, which runs on one worker.** At full size `lsm` spends 45% of its process's time in `Tree.Load`, mostly packing blocks, and 12% on its filters, on 1.4 of 8 cores. It could pack a batch's files side by side.
-  In profiles here, `pagelog`'s `Load` cost the most, since it rewrites and cleans pages within the call. `btree` passes loaded records through its buffers, measures them at each level and then drains them; it could build leaves directly. `isam` was the quickest.
+  By the names in one profile each, `btree` cost the most for a byte: it passes loaded records through its buffers and then drains them, where it could build leaves at once. `pagelog` rewrites and cleans pages within the call. `isam` was the quickest.
 - **Where monitors and executors share machines, one signal still serves the cell.** A rebuild that begins just as a machine turns slow waits up to 15 s, for the trial and the slow growth after it.
 - **A slow link that machines of one site share** is not seen, if only monitors' probes cross it beside ranges between other machines. Such machines need sites.
 - BK1 and L17 are as they were.
