@@ -225,5 +225,7 @@ var errNoEffect = errors.New("the object is still there")
 
 // putOnePart makes an object of one byte as a large one is made.
 func (b *bucket) putOnePart(ctx context.Context, name string, options minio.PutObjectOptions) error {
-	return b.putInParts(ctx, name, io.NewSectionReader(strings.NewReader("0"), 0, 1), options)
+	return b.putInParts(ctx, name, oneByte(), options)
 }
+
+func oneByte() *io.SectionReader { return io.NewSectionReader(strings.NewReader("0"), 0, 1) }

@@ -278,3 +278,28 @@ func TestTrialsOfABucketKeepTheirKeysAndMissNoLoss(t *testing.T) {
 	_, err = trial.TrySaving(t.Context(), a.client)
 	a.fails(err, blob.ErrTakesNoSaves, "a bucket that is gone")
 }
+
+func TestAFullBucketThatLetsAnUploadBeginFailsItsTrial(t *testing.T) {
+	for _, takesParts := range []bool{true, false} {
+		a, b := newArchive(t, t.TempDir()), newFakeBucket(t)
+		must(0, a.trust(b.where))
+		before := b.shows("", "<Key>")
+		for _, want := range []error{nil, blob.ErrTakesNoSaves} {
+			b.serveWith(func(w http.ResponseWriter, r *http.Request) {
+				switch {
+				case r.Method == http.MethodPost && r.URL.Query().Has("uploads") && !takesParts:
+					refuse(w, r, http.StatusNotImplemented, "NotImplemented")
+				case r.Method == http.MethodPut && want != nil:
+					refuse(w, r, http.StatusBadRequest, "XMinioAdminBucketQuotaExceeded")
+				default:
+					b.s3.ServeHTTP(w, r)
+				}
+			})
+			_, err := new(blob.Trial).TrySaving(t.Context(), a.client)
+			a.fails(err, want, fmt.Sprint("a bucket that takes parts: ", takesParts))
+		}
+		if b.shows("", "<Key>") != before {
+			t.Error("the trials have left an object")
+		}
+	}
+}

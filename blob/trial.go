@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"golang.org/x/sys/unix"
@@ -22,6 +23,9 @@ import (
 // AddressVariable gives the address of the store on a machine that reaches it at another than the cluster names.
 const AddressVariable = "LEDGERLINE_STORE"
 
+// writeRest spares a sound folder's disk a sync at every trial.
+const writeRest = time.Minute
+
 // ErrTakesNoSaves says that a machine which should be able to save in the store cannot.
 var ErrTakesNoSaves = errors.New("the store takes no saves from this machine")
 
@@ -31,6 +35,8 @@ var errIsCopy = errors.New("is a copy of the folder that was set; if it has take
 type Trial struct {
 	// bucket is the store, if it is one and has been reached. To open it again would run a credential_process again.
 	bucket *Store
+	// wroteAt is when a folder last took a trial's bytes.
+	wroteAt time.Time
 }
 
 // TrySaving finds out whether the store would take a save now, and leaves nothing there. It fails with ErrTakesNoSaves if it would not.
@@ -55,6 +61,9 @@ func (t *Trial) TrySaving(ctx context.Context, c *client.Client) (isBucket bool,
 		return isBucket, fmt.Errorf("%s %w", s.where, errIsCopy)
 	case err == nil:
 		err = s.trySaving(ctx)
+		if err == nil {
+			err = t.tryWriting(s)
+		}
 	case isBucket && !errors.Is(err, ErrWrongStore) && !errors.Is(err, errNoBucket), errors.Is(err, fs.ErrPermission):
 		return isBucket, err
 	case !isBucket && given == "" && !a.shouldBeHere():
@@ -117,7 +126,41 @@ func (s *Store) trySaving(ctx context.Context) error {
 	return err
 }
 
-// trySaving makes no file, which a copying of the store would see vanish.
+// tryWriting finds what only a write shows of a folder: a quota, or a disk that fails.
+func (t *Trial) tryWriting(s *Store) error {
+	if time.Since(t.wroteAt) < writeRest {
+		return nil
+	}
+	_, err := onFolder(s.backend, func(f *folder) (struct{}, error) { return struct{}{}, f.tryWriting(s.cluster) })
+	if err == nil {
+		t.wroteAt = time.Now()
+	}
+	return err
+}
+
+// tryWriting uses a file with no name, since a copying of the store would see a name vanish.
+func (f *folder) tryWriting(cluster string) error {
+	probe := newProbe(cluster) + leftSuffix
+	dir, err := f.parent(probe)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	file, err := openIn(dir, ".", unix.O_WRONLY|unix.O_TMPFILE, blobMode)
+	if errors.Is(err, errors.ErrUnsupported) { // as on a share, where it has a name for a moment
+		file, err = openIn(dir, filepath.Base(probe), unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, blobMode)
+		defer removeIn(dir, filepath.Base(probe)) // or else a collection does
+	}
+	if err != nil {
+		return err
+	}
+	block := make([]byte, blockBytes)
+	rand.Read(block) // so that no file system can do without storing it
+	_, err = file.Write(block)
+	return cmp.Or(err, file.Sync(), file.Close())
+}
+
+// trySaving asks the file system, and writes nothing.
 func (f *folder) trySaving(cluster string) error {
 	dir := filepath.Join(f.path, cluster)
 	var system syscall.Statfs_t
@@ -140,14 +183,17 @@ func (f *folder) trySaving(cluster string) error {
 	return nil
 }
 
-// trySaving begins an upload and gives it up, since Object Lock would keep an object.
+// trySaving sends one part of an upload and gives that up, since Object Lock would keep an object.
 func (b *bucket) trySaving(ctx context.Context, cluster string) error {
-	upload, err := b.beginParts(ctx, cluster+"/00/trial-"+rand.Text())
+	probe := newProbe(cluster) + leftSuffix
+	upload, err := b.beginParts(ctx, probe)
 	if codeOf(err) == minio.NotImplemented {
-		return nil
+		defer tidy(ctx, func(ctx context.Context) error { return b.purge(ctx, probe) })
+		return b.put(ctx, probe, oneByte())
 	}
-	if err == nil {
-		tidy(ctx, upload.abort)
+	if err != nil {
+		return err
 	}
-	return err
+	defer tidy(ctx, upload.abort)
+	return upload.sendPart(ctx, 0, oneByte())
 }
