@@ -124,7 +124,7 @@ func OpenUnnoticed(ctx context.Context, c *client.Client, where string) (*Store,
 		return nil, err
 	}
 	_, isBucket := s.backend.(*bucket)
-	s.hasUntriedKeys.Store(isBucket && !c.IsAdmin() && a.Policy != policyTrusted)
+	s.hasUntriedKeys.Store(isBucket && !c.IsAdmin())
 	return s, nil
 }
 
@@ -198,7 +198,7 @@ type AssignOptions struct {
 	AcceptPlain bool
 	// UserProfile names the AWS profile with a user's keys, which are then tried on a bucket. A deployment's needs that or TrustPolicy.
 	UserProfile string
-	// TrustPolicy accepts whatever a bucket allows users, who then do not try their own keys either.
+	// TrustPolicy accepts a bucket with no user's keys tried. A user's own may then replace and remove objects whose versions it keeps.
 	TrustPolicy bool
 	// Census visits every file that the cells have at some moment after the call. Without it the tree is walked,
 	// and only a former store within reach shows the files that have no name or are being moved.

@@ -46,7 +46,7 @@ func TestAMarkSparesWhatItsBackupNamesUntilItIsReleased(t *testing.T) {
 		}
 		a.holds(named, "named")
 
-		users := must(blob.Open(ctx, a.dial(gatewaytest.User), ""))
+		users := must(blob.OpenReadOnly(ctx, a.dial(gatewaytest.User), ""))
 		a.fails(users.ReleaseMark(ctx, second.ID), meta.NotPermitted, "releasing as a user")
 		_, err := users.BeginMark(ctx, "hers")
 		a.fails(err, meta.NotPermitted, "marking as a user")

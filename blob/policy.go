@@ -33,7 +33,7 @@ type policyCheck string
 
 const (
 	policyTried policyCheck = "tried"
-	// policyTrusted is an administrator's word, so that users need not try their own keys.
+	// policyTrusted is an administrator's word that users may replace and remove objects, as long as the bucket keeps their versions.
 	policyTrusted policyCheck = "trusted"
 )
 
@@ -93,7 +93,7 @@ func (s *Store) tryStranger(ctx context.Context, b *bucket) error {
 	}
 	defer tidy(ctx, func(ctx context.Context) error { return b.purge(ctx, probe) })
 	// A stranger's refusal may take any form, even a broken connection. So where no answer is clear, the effect counts.
-	harm, _ := stranger.tryHarm(ctx, probe, b)
+	harm, _ := stranger.tryHarm(ctx, probe, b, anyHarm)
 	err = b.find(ctx, probe)
 	if errors.Is(err, fs.ErrNotExist) {
 		harm = cmp.Or(harm, "remove an object")
@@ -128,7 +128,7 @@ func (s *Store) tryUser(ctx context.Context, b *bucket, name string) error {
 	if err != nil {
 		return fmt.Errorf("the keys of the profile %q cannot store and read small and large files in %s: %w", name, s.where, err)
 	}
-	harm, err := user.tryHarm(ctx, probe, b)
+	harm, err := user.tryHarm(ctx, probe, b, anyHarm)
 	if harm == "" && err == nil && user.put(ctx, forged, noData()) == nil {
 		harm = "write beneath " + cellsDir(s.cluster)
 	}
@@ -152,7 +152,14 @@ func (s *Store) tryOwnKeys(ctx context.Context) error {
 		if unstored != nil && !isRefusal(unstored) && !isFull(unstored) {
 			return none, unstored
 		}
-		harm, err := b.tryHarm(ctx, probe, b) // keys that can store nothing may still remove
+		barred := anyHarm
+		if s.policy == policyTrusted {
+			barred = lastingHarm
+		}
+		if barred == lastingHarm && unstored != nil {
+			return none, nil // only a stored probe shows whether versions are kept
+		}
+		harm, err := b.tryHarm(ctx, probe, b, barred) // keys that can store nothing may still remove
 		if harm != "" {
 			tidy(ctx, func(ctx context.Context) error { return b.purge(ctx, probe) })
 			return none, fmt.Errorf("%s %w: your keys could %s", s.where, ErrStrongKeys, harm)
@@ -172,8 +179,17 @@ func (b *bucket) withKeys(ctx context.Context, keys *credentials.Credentials) (*
 	return &bucket{s3: s3, name: b.name, prefix: b.prefix, uplink: b.uplink}, err
 }
 
+// harms says which of them count.
+type harms int
+
+const (
+	anyHarm harms = iota
+	// lastingHarm leaves no version from which the object could be brought back.
+	lastingHarm
+)
+
 // tryHarm returns the first harm that b's keys do to a probe, as a witness sees it. If they do none, an error says that some try had no clear answer.
-func (b *bucket) tryHarm(ctx context.Context, probe string, witness *bucket) (harm string, unclear error) {
+func (b *bucket) tryHarm(ctx context.Context, probe string, witness *bucket, barred harms) (harm string, unclear error) {
 	stored, unclear := witness.stat(ctx, probe)
 	if isRefusal(unclear) {
 		unclear = nil // the probe could not be stored
@@ -209,8 +225,14 @@ func (b *bucket) tryHarm(ctx context.Context, probe string, witness *bucket) (ha
 			attempt{"replace an object by an upload in parts", func() error { return b.putOnePart(ctx, probe, replaceOptions()) }},
 		)
 	}
+	if barred == lastingHarm && unclear != nil {
+		return "", unclear
+	}
 	for _, a := range attempts {
 		err := a.try()
+		if barred == lastingHarm && (err == nil || errors.Is(err, errNoEffect)) {
+			err = witness.checkGone(ctx, probe, stored.VersionID, err)
+		}
 		if err == nil {
 			return a.harm, nil
 		}
@@ -220,6 +242,30 @@ func (b *bucket) tryHarm(ctx context.Context, probe string, witness *bucket) (ha
 	}
 	return "", unclear
 }
+
+// checkGone fails with errNoEffect if an object's version is seen to have outlasted a try, which had the given outcome.
+func (b *bucket) checkGone(ctx context.Context, name, version string, outcome error) error {
+	if version == "" || version == unversioned {
+		return outcome
+	}
+	kept, err := persistFor(ctx, func(ctx context.Context) (minio.ObjectInfo, error) {
+		body, sent, _, err := b.s3.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{VersionID: version})
+		if err == nil {
+			body.Close()
+		}
+		return sent, err
+	})
+	switch {
+	case err == nil && kept.VersionID == version:
+		return errNoEffect
+	case err == nil || isRefusal(err):
+		return nil
+	}
+	return err
+}
+
+// unversioned is the version of an object that was stored while versioning was suspended. The next write replaces it.
+const unversioned = "null"
 
 var errNoEffect = errors.New("the object is still there")
 

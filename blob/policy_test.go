@@ -177,9 +177,23 @@ func TestABucketInWhichAUserCanDestroyIsRefused(t *testing.T) {
 
 			must(0, a.trust(b.where))
 			_, err = a.openAsUser()
-			a.fails(err, nil, "opening it on the administrator's word")
+			a.fails(err, map[string]error{"removing versions": blob.ErrStrongKeys}[name], "opening it on the administrator's word")
 		})
 	}
+}
+
+func TestATrustedPolicyLetsNoUserDestroyForGood(t *testing.T) {
+	a, b := newArchive(t, t.TempDir()), newFakeBucket(t)
+	b.limitUser(t, func(r *http.Request) bool { return r.Method != http.MethodDelete || !r.URL.Query().Has("versionId") })
+	must(0, a.trust(b.where))
+	_, err := a.openAsUser()
+	a.fails(err, blob.ErrStrongKeys, "opening a bucket with no versions")
+	must(0, b.objects.SetVersioningConfiguration("archive", gofakes3.VersioningConfiguration{Status: gofakes3.VersioningEnabled}))
+	_, err = a.openAsUser()
+	a.fails(err, nil, "opening one whose versions she cannot remove")
+	must(0, b.objects.SetVersioningConfiguration("archive", gofakes3.VersioningConfiguration{Status: gofakes3.VersioningSuspended}))
+	_, err = a.openAsUser()
+	a.fails(err, blob.ErrStrongKeys, "opening one that has suspended them")
 }
 
 func TestAUsersKeysMustDoHerWorkAndNoMore(t *testing.T) {

@@ -65,7 +65,7 @@ func advise(err error) error {
 	case errors.Is(err, blob.ErrUntriedPolicy):
 		return fmt.Errorf("%w; name a user's AWS profile with --user-profile, or accept that with --trust-policy", err)
 	case errors.Is(err, blob.ErrStrongKeys):
-		return fmt.Errorf("%w; an administrator gives users the policy in docs/operating/STORE.md, or accepts that with `ledgerline store set --trust-policy`", err)
+		return fmt.Errorf("%w; an administrator gives users the policy in docs/operating/STORE.md, or has the bucket keep versions that they cannot remove and runs `ledgerline store set --trust-policy`", err)
 	case errors.Is(err, blob.ErrShared):
 		return fmt.Errorf("%w; close it with `chmod go-w`, or use another folder", err)
 	case errors.Is(err, blob.ErrNotOwner):

@@ -70,8 +70,8 @@ it tried with a user's keys. A deployment's bucket needs that or --trust-policy.
 	unencrypted := cmd.Flags().Bool("unencrypted", false, "accept a bucket that holds a folder's contents, which are not encrypted")
 	userProfile := cmd.Flags().String("user-profile", "", "the `NAME` of an AWS profile with a user's keys; refuse a bucket in which they can destroy contents")
 	// This gains the use of a server that cannot let users write without letting them replace. It is off because any user with keys may then
-	// destroy contents, retained ones too. Turn it on when all who get keys are trusted (journal/bugs/J50-nothing-checked-a-buckets-policy.md).
-	trustPolicy := cmd.Flags().Bool("trust-policy", false, "accept a bucket whatever users' keys can do in it, even destroy retained contents")
+	// hide contents, retained ones too, until their versions are brought back. Turn it on when all who get keys are trusted (journal/bugs/J50-nothing-checked-a-buckets-policy.md).
+	trustPolicy := cmd.Flags().Bool("trust-policy", false, "try no user's keys now, and accept keys that can replace or remove objects if the bucket keeps the versions")
 	cmd.MarkFlagsMutuallyExclusive("user-profile", "trust-policy")
 	return reading(cmd, func(in *invocation) error {
 		options := assignOptions(in.Client, cmd.ErrOrStderr())
