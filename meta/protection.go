@@ -36,6 +36,9 @@ func IsTrustedXattr(name string) bool { return strings.HasPrefix(name, "trusted.
 // OwnXattrPrefix begins the names of the root's attributes in which the service's own tools keep their records. A lock on the root does not freeze them.
 const OwnXattrPrefix = "trusted.ledgerline."
 
+// ShownXattrPrefix begins the names of those records that users may read. No rule sets them apart from other names in "security.".
+const ShownXattrPrefix = "security.ledgerline."
+
 // IsPrivilegedXattr reports whether only the superuser sets and removes the xattr of this name.
 func IsPrivilegedXattr(name string) bool {
 	return IsTrustedXattr(name) || strings.HasPrefix(name, "security.")

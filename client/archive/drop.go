@@ -18,8 +18,7 @@ type dropper struct {
 	directories map[uint64]meta.TrashKey
 	// needed has the directories in which an unexpired record stays, or may.
 	needed map[uint64]bool
-	// note has the removals that have been chosen.
-	note droppedNote
+	note   *dropNoter
 }
 
 // DropTrash drops for good the records at or beneath a path that choose accepts, and tells dropped of each. It is for operators.
@@ -29,8 +28,8 @@ func DropTrash(ctx context.Context, c *client.Client, path string, o Observer, c
 	if !c.IsOperator() {
 		return meta.NotPermitted
 	}
-	d := &dropper{newPastReader(ctx, c.Bulk()), choose, map[uint64]meta.TrashKey{}, map[uint64]bool{}, droppedNote{Latest: map[uint64]int64{}}}
-	defer d.note.keep(ctx, c, o)
+	d := &dropper{newPastReader(ctx, c.Bulk()), choose, map[uint64]meta.TrashKey{}, map[uint64]bool{}, newDropNoter(c, o)}
+	defer d.note.finish(ctx)
 	d.withExpired, d.keepsToListings = true, true
 	count := func(t *meta.Trashed) {
 		o.Add(0)
@@ -50,7 +49,7 @@ func (d *dropper) dropFiles(ctx context.Context, path string, o Observer, drop f
 	}
 	top := pastOf(named).live
 	if top != nil && top.Inode == meta.Root {
-		return d.bulk.EachTrashed(ctx, func(t *meta.Trashed) error { return d.consider(t, drop) })
+		return d.bulk.EachTrashed(ctx, func(t *meta.Trashed) error { return d.consider(ctx, t, drop) })
 	}
 	err = d.dropBeneath(ctx, named, o, drop)
 	if err != nil || top == nil || top.Type != meta.TypeDirectory || top.Parent != meta.Root {
@@ -71,7 +70,7 @@ func (d *dropper) dropBeneath(ctx context.Context, top *walk.Entry, o Observer, 
 			if t.isMadeUp {
 				return nil
 			}
-			return d.consider(t.Trashed, drop)
+			return d.consider(ctx, t.Trashed, drop)
 		})
 	}
 	return d.walkAll(ctx, top, each, func(dir *walk.Entry, err error) error {
@@ -82,7 +81,7 @@ func (d *dropper) dropBeneath(ctx context.Context, top *walk.Entry, o Observer, 
 	})
 }
 
-func (d *dropper) consider(t *meta.Trashed, drop func(*meta.Trashed) error) error {
+func (d *dropper) consider(ctx context.Context, t *meta.Trashed, drop func(*meta.Trashed) error) error {
 	switch {
 	case !d.choose(t):
 		expired, err := d.hasExpired(t)
@@ -97,7 +96,7 @@ func (d *dropper) consider(t *meta.Trashed, drop func(*meta.Trashed) error) erro
 		return nil
 	}
 	if (trashed{Trashed: t}).isRemoval() {
-		d.note.add(t.Directory, t.Time)
+		d.note.choose(ctx, t)
 	}
 	return drop(t)
 }

@@ -207,7 +207,7 @@ func isAlike(a, b *meta.Attr) bool {
 
 // copiesXattr leaves out the system's own, such as ACLs, which mean nothing in the archive, and those that only root may set.
 func copiesXattr(name string, isRoot bool) bool {
-	return strings.HasPrefix(name, "user.") || isRoot && meta.IsPrivilegedXattr(name) && !strings.HasPrefix(name, recordPrefix)
+	return strings.HasPrefix(name, "user.") || isRoot && meta.IsPrivilegedXattr(name) && !strings.HasPrefix(name, recordPrefix) && name != shownDroppedXattr
 }
 
 // stoppable ends with its context, and counts what is read.

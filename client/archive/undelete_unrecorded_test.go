@@ -203,3 +203,43 @@ func TestADroppedRecordHidesNoOverwrite(t *testing.T) {
 	r.failed(map[string]error{"/t/in place": errUnrecorded})
 	r.warned(map[string]error{"/t/renamed": errMayHaveReplaced})
 }
+
+func TestAUserIsWarnedOfASaveByRenameWhoseRecordIsGone(t *testing.T) {
+	for name, lose := range map[string]func(r *rig){
+		"dropped": func(r *rig) { must(r.drop("/t", func(*meta.Trashed) bool { return true })) },
+		"the drop was killed": func(r *rig) {
+			var chosen []*meta.Trashed
+			must(0, r.client.Bulk().EachTrashed(r.Context(), func(t *meta.Trashed) error {
+				chosen = append(chosen, new(*t))
+				return nil
+			}))
+			noter := newDropNoter(r.client, r)
+			must(0, r.client.Bulk().DropTrash(r.Context(), func(drop func(*meta.Trashed) error) error {
+				noter.choose(r.Context(), chosen[len(chosen)-1])
+				return drop(chosen[len(chosen)-1])
+			}, func(*meta.Trashed) {}))
+		},
+		"expired": func(r *rig) {
+			since, period := time.Now(), must(r.client.Bulk().Gauges(r.Context(), 0)).Period()
+			gatewaytest.Eventually(r.T, "the record has expired", func() bool { return len(r.trash("/t")) == 0 && time.Since(since) > period })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.mkdir("/t", 0o777)
+			if name == "expired" {
+				must(0, r.client.SetTrashPeriod(r.Context(), 0))
+			}
+			r.become(gatewaytest.User)
+			r.create("/t/renamed", "good", 0o644)
+			how := Restoration{Since: time.Now(), Replace: true}
+			r.create("/t/temporary", "bad", 0o644)
+			r.mv("/t/temporary", "/t/renamed")
+			r.become(gatewaytest.Admin)
+			lose(r)
+			r.become(gatewaytest.User)
+			_, _ = r.undelete(how, "/t", "") // it has nothing to bring back
+			r.warned(map[string]error{"/t/renamed": errMayHaveReplaced})
+		})
+	}
+}

@@ -18,7 +18,7 @@ const writersLead = time.Hour
 
 var (
 	errUnrecorded      = errors.New("it seems to have been written since that time, and the trash does not show what it held then; it may have been empty, or the record may be gone or another user's")
-	errMayHaveReplaced = errors.New("it is new since that time, and may have replaced a file whose record was dropped from the trash")
+	errMayHaveReplaced = errors.New("it is new since that time, and may have replaced a file whose record has expired or was dropped from the trash")
 	errMayBeUnrecorded = errors.New("it has changed since that time, and the trash cannot show whether its contents have")
 )
 
@@ -60,10 +60,10 @@ func isBlankFile(a *meta.Attr) bool { return a.Digest == meta.Digest{} && a.Loca
 // examineUnrecorded is for the second walk. It decides whether a live file without any record should have had one.
 func (u *undeleter) examineUnrecorded(e *walk.Entry) error {
 	p := pastOf(e)
-	if u.mayHaveChanged(e) && !u.inodes.existed(p.live) && u.inodes.isRecent(u.dropped().latestIn(p.liveIn.query.Directory)) {
-		u.warn(e.About(errMayHaveReplaced))
+	if u.mayHaveChanged(e) && !u.inodes.existed(p.live) {
+		return u.examineNew(e)
 	}
-	if !u.mayHaveChanged(e) || !u.inodes.existed(p.live) || u.inodes.earliestOf(p.live.Inode) != nil {
+	if !u.mayHaveChanged(e) || u.inodes.earliestOf(p.live.Inode) != nil {
 		return nil
 	}
 	history, err := u.historyOf(liveEntry(e))
@@ -79,6 +79,20 @@ func (u *undeleter) examineUnrecorded(e *walk.Entry) error {
 	}
 	p.isUnrecorded, err = u.lacksARecord(e, &meta.Trashed{Attr: *p.live, Overwritten: history.Overwritten})
 	return err
+}
+
+// examineNew warns of a new file if the record of one that it replaced could be gone.
+func (u *undeleter) examineNew(e *walk.Entry) error {
+	p := pastOf(e)
+	facts, err := u.factsOf(meta.CellOf(p.live.Inode))
+	if err != nil {
+		return err
+	}
+	mayHaveExpired := !u.inodes.since.IsZero() && facts.readAt.Sub(u.inodes.since) > facts.gauges.Period()
+	if mayHaveExpired || u.inodes.isRecent(u.dropped().latestIn(p.liveIn.query.Directory)) {
+		u.warn(e.About(errMayHaveReplaced))
+	}
+	return nil
 }
 
 // lacksARecord takes the earliest that is known of a file, and reports whether that seems to have been written after the given time.

@@ -18,7 +18,9 @@ func isSupported(name string) bool {
 }
 
 // isOwn reports whether an attribute holds the service's settings or records. Programs that copy trees would spread and erase those.
-func isOwn(name string) bool { return strings.HasPrefix(name, meta.OwnXattrPrefix) }
+func isOwn(name string) bool {
+	return strings.HasPrefix(name, meta.OwnXattrPrefix) || strings.HasPrefix(name, meta.ShownXattrPrefix)
+}
 
 // isPortable reports whether a local file system would take an attribute on a file of some type. The cell takes
 // any name, but programs copy all that are listed, and fail on the others. Those can still be read and removed by name.
