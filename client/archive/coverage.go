@@ -5,37 +5,70 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"ledgerline/client"
 	"ledgerline/client/walk"
 	"ledgerline/meta"
 )
 
-// coverageEntries bounds the listing of a directory that several runs may cover between them.
-const coverageEntries = 4 * maxRecords
+const (
+	// coverageEntries bounds the listing of a directory that several runs may cover between them.
+	coverageEntries = 4 * maxRecords
+	// proofTime is how long a run of a part tries to show that the parts have covered the tree.
+	proofTime = time.Minute
+)
 
 // MarkWhole sets IsOfWhole for the finished runs at the cluster's own address that cover the whole tree: that of the root, or
-// later ones of its parts if those leave nothing out. A failure to look leaves the root's.
+// later ones of its parts if those leave nothing out, and one of them has shown that no file slipped between them. A failure to look leaves the root's.
 func MarkWhole(ctx context.Context, c *client.Client, all []Fixity) {
-	parts := map[string]*Fixity{}
-	var whole []*Fixity
-	for i := range all {
-		switch f := &all[i]; {
-		case f.Store != "" || len(f.Results) == 0 || f.Superseded:
-		case f.Path == "/":
-			whole = []*Fixity{f}
-		default:
-			parts[f.Path] = f
-		}
-	}
-	if len(parts) > 0 {
-		covering, isCovered := cover(ctx, c.Bulk(), &walk.Entry{Name: "/", Attr: meta.Attr{Inode: meta.Root}}, parts)
-		if isCovered && len(covering) > 0 {
-			whole = covering
+	whole := coverByParts(ctx, c, all)
+	if len(whole) == 0 || !slices.ContainsFunc(all, func(f Fixity) bool { return !f.wholeSince.Before(firstBegan(whole)) }) {
+		whole = nil
+		for i := range all {
+			if all[i].canCover() && all[i].Path == "/" {
+				whole = []*Fixity{&all[i]}
+			}
 		}
 	}
 	for _, f := range whole {
 		f.IsOfWhole = true
+	}
+}
+
+func (f *Fixity) canCover() bool { return f.Store == "" && len(f.Results) > 0 && !f.Superseded }
+
+// coverByParts returns the runs of parts whose paths leave nothing out now, or else none.
+func coverByParts(ctx context.Context, c *client.Client, all []Fixity) []*Fixity {
+	parts := map[string]*Fixity{}
+	for i := range all {
+		if all[i].canCover() && all[i].Path != "/" {
+			parts[all[i].Path] = &all[i]
+		}
+	}
+	if len(parts) == 0 {
+		return nil
+	}
+	covering, _ := cover(ctx, c.Bulk(), &walk.Entry{Name: "/", Attr: meta.Attr{Inode: meta.Root}}, parts)
+	return covering
+}
+
+func firstBegan(runs []*Fixity) time.Time {
+	return slices.MinFunc(runs, func(a, b *Fixity) int { return a.Results[0].Began.Compare(b.Results[0].Began) }).Results[0].Began
+}
+
+// proveWhole follows a run of a part. The proof is made now, since the cells soon forget their arrivals. Without one the tree counts as read in part.
+func (v *verifier) proveWhole(ctx context.Context) {
+	if v.now.Starts == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, proofTime)
+	defer cancel()
+	c := v.books.Client()
+	all, _ := History(ctx, c)
+	covering := coverByParts(ctx, c, all)
+	if len(covering) > 0 && isUncrossed(ctx, c, covering) {
+		_, _ = v.changeRecord(ctx, func(r *record) { r.WholeSince = firstBegan(covering) })
 	}
 }
 

@@ -36,6 +36,9 @@ type Fixity struct {
 	IsOfWhole bool `json:"-"`
 	// top is the inode that the path led to, or 0 if an older release made the runs.
 	top uint64
+	// starts and wholeSince are the record's.
+	starts     []start
+	wholeSince time.Time
 	// Due is when the next run of a schedule should begin.
 	Due time.Time `json:"due,omitzero"`
 }
@@ -77,6 +80,7 @@ func (r *record) due() time.Time {
 
 func (r *record) fixity() Fixity {
 	f := Fixity{Path: string(r.Path), Store: string(r.Store), Failed: r.Failed, Parts: r.partFindings(), Results: append([]Result{}, r.Results...), Due: r.due(), top: r.Top}
+	f.starts, f.wholeSince = r.Starts, r.WholeSince
 	f.IsOnlyLook = len(r.Store) > 0 && r.EverySeconds == 0 && !r.MayBeHome
 	if r.Unfinished != nil {
 		f.Unfinished = &r.Unfinished.Result

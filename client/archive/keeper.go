@@ -68,6 +68,8 @@ func (v *verifier) begin(ctx context.Context) error {
 	if v.Resume && stopped != nil && stopped.Top == v.now.Top && stopped.Store == v.now.Store {
 		v.now = *stopped
 		v.now.Result = Result{Began: stopped.Began, Repaired: stopped.Repaired} // the walk counts the rest again
+	} else if v.subject.path != "/" && v.subject.store == "" {
+		v.now.Starts = startsOf(ctx, v.books.Client())
 	}
 	return nil
 }
@@ -199,7 +201,11 @@ func (v *verifier) finish(ctx context.Context) error {
 		r.Unfinished = nil
 		r.Failed = nil
 		r.Parts = v.parts
+		r.Starts = v.now.Starts
 	})
+	if err == nil {
+		v.proveWhole(ctx)
+	}
 	return err
 }
 

@@ -96,6 +96,10 @@ type record struct {
 	// Results are the finished ones, latest first. Only release 0.5.0 writes Open, and a checkpoint's Found.
 	Results []Result `json:"results,omitempty"`
 	Open    findings `json:"open,omitzero"`
+	// Starts are those of the latest result, if it is of a part (crossings.go).
+	Starts []start `json:"starts,omitempty"`
+	// WholeSince is a time of which a run has shown that the parts' runs between them have read every file that was there, and still is.
+	WholeSince time.Time `json:"whole_since,omitzero"`
 	// Unfinished is a run that is under way or was stopped.
 	Unfinished   *checkpoint `json:"unfinished,omitempty"`
 	EverySeconds uint64      `json:"every_s,omitempty"`
@@ -130,6 +134,8 @@ type checkpoint struct {
 	// Since is the cell's time when the run began, and Generation that of the set of bad files.
 	Since      int64  `json:"since,omitempty"`
 	Generation uint64 `json:"generation,omitempty"`
+	// Starts has one for each cell, if the run may help to cover the tree.
+	Starts []start `json:"starts,omitempty"`
 }
 
 func (r *record) oldFindings() findings {

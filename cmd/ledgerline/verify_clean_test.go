@@ -78,6 +78,27 @@ func TestOnlyRunsThatCoverTheTreeMakeItClean(t *testing.T) {
 	}
 }
 
+func TestAFileThatMovesPastTheRunsOfPartsLeavesTheTreePartlyRead(t *testing.T) {
+	for steps, want := range map[string]health.Condition{
+		"verify /maps; mv /deeds /maps/deeds":                                                                     health.Partial,
+		"verify /maps; mv /deeds/one /maps/two; verify /deeds":                                                    health.Partial,
+		"mkdir /maps/a; verify /maps; mv /deeds/one /maps/a/two; verify /deeds":                                   health.Partial,
+		"verify /maps; ln /deeds/one /maps/two; rm /deeds/one; verify /deeds":                                     health.Partial,
+		"verify /maps/one; mkdir /new; mv /deeds/one /new/one; verify /maps; mv /new /maps/new; verify /deeds":    health.Partial,
+		"mkdir /a; verify /a; mkdir /new; mv /deeds/one /new/one; verify /maps; mv /new /maps/new; verify /deeds": health.Partial,
+		"verify /maps; mv /deeds/one /maps/two; verify /deeds; verify /maps":                                      health.Clean,
+		"verify /maps; mv /maps/one /deeds/two; verify /deeds":                                                    health.Clean,
+		"verify /maps; put one /maps/new; mv /maps/new /maps/newer; verify /deeds; mv /deeds/one /maps/two":       health.Clean,
+	} {
+		t.Run("", func(t *testing.T) {
+			t.Log(steps)
+			startWithDeeds(t)
+			runLines(t, strings.Split(steps, "; ")...)
+			expectJudgement(t, want, "")
+		})
+	}
+}
+
 func TestAVerifiedPathThatIsGoneRaisesAnAlarm(t *testing.T) {
 	for _, line := range []string{"verify /deeds", "verify /deeds --every 1h"} {
 		t.Run(line, func(t *testing.T) {
