@@ -140,7 +140,7 @@ func (a assignment) open(ctx context.Context, c *client.Client, where string) (*
 	if err != nil {
 		return nil, fmt.Errorf("%w; the cluster keeps its contents in %s", err, a.Where)
 	}
-	s.locateBy(a)
+	s.locateBy(ctx, a)
 	return s, nil
 }
 

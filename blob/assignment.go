@@ -44,6 +44,9 @@ type assignment struct {
 
 	// Place tells a folder from a copy at the same path (place.go).
 	Place place `json:"place,omitzero"`
+	// Witness tells the store from an older snapshot of it. FormerWitness stays in the store for those who have just read its name.
+	Witness       string `json:"witness,omitempty"`
+	FormerWitness string `json:"former_witness,omitempty"`
 
 	// Policy is that of a bucket (policy.go).
 	Policy policyCheck `json:"policy,omitempty"`

@@ -2,6 +2,9 @@ package blob
 
 import (
 	"context"
+	"crypto/rand"
+	"errors"
+	"io/fs"
 	"os"
 	"time"
 
@@ -12,6 +15,8 @@ import (
 
 // A copy of a folder has every marker of its original, and another machine may have one at the very same path. What no copying
 // keeps is the marker's inode. So the assignment notes that, and what is read elsewhere is no evidence about the cluster's store.
+// A snapshot of the disk keeps even that, and a bucket has none. But a copy that lacks some damage is older than its finding,
+// so each finding leaves a new empty object, a witness, and the assignment notes that too.
 
 // place is where a folder's marker lies. It is zero for a bucket, and where an older release set the store.
 type place struct {
@@ -77,18 +82,53 @@ func hostName() string {
 	return name
 }
 
-// IsCopy reports whether the folder that this machine reaches is known to be another than the one that was set.
+// IsCopy reports whether the folder or bucket that this machine reaches is known to be another than the one that was set.
 func (s *Store) IsCopy() bool { return s.isCopy.Load() }
 
 // Locate brings IsCopy up to date, if a cell answers. A copy may have taken the address since the store was opened, or have been set.
 func (s *Store) Locate(ctx context.Context) {
 	a, err := presentAssignment(ctx, s.client)
 	if err == nil && a.ID == s.id {
-		s.locateBy(a)
+		s.locateBy(ctx, a)
 	}
 }
 
-func (s *Store) locateBy(a assignment) { s.isCopy.Store(!a.Place.mayBe(s.place())) }
+func (s *Store) locateBy(ctx context.Context, a assignment) {
+	s.isCopy.Store(!a.Place.mayBe(s.place()) || s.lacksWitness(ctx, a))
+}
+
+func (s *Store) witnessName(id string) string { return cellsDir(s.cluster) + "/witness-" + id }
+
+// lacksWitness does not look for a user, who may not, and whose runs are not kept.
+func (s *Store) lacksWitness(ctx context.Context, a assignment) bool {
+	if a.Witness == "" || !s.client.IsAdmin() && s.client.User().UID != 0 {
+		return false
+	}
+	return errors.Is(s.find(ctx, s.witnessName(a.Witness)), fs.ErrNotExist)
+}
+
+// LeaveWitness is for an administrator who has found damage in the cluster's store. Every snapshot from before then counts as a copy.
+func (s *Store) LeaveWitness(ctx context.Context) error {
+	if s.OtherAddress() != "" || !s.client.IsAdmin() {
+		return nil
+	}
+	id, spent := rand.Text()[:8], ""
+	err := s.putEmpty(ctx, s.witnessName(id))
+	if err != nil {
+		return err
+	}
+	err = update(ctx, s.client, 0, func(a *assignment) error {
+		spent = id
+		if a.ID == s.id && a.Edition == s.editionFor(rootOf(0)) {
+			spent, a.FormerWitness, a.Witness = a.FormerWitness, a.Witness, id
+		}
+		return nil
+	})
+	if err == nil && idForm.MatchString(spent) {
+		tidy(ctx, func(ctx context.Context) error { return s.purge(ctx, s.witnessName(spent)) })
+	}
+	return err
+}
 
 // Claim notes the place of a store that an older release has set. It is for an administrator who has reason to take this one for the cluster's.
 func (s *Store) Claim(ctx context.Context) error {
@@ -119,5 +159,14 @@ func followPlace(ctx context.Context, c *client.Client) error {
 	if s == nil {
 		return nil
 	}
-	return s.notePlace(ctx, func(known, seen place) bool { return known == place{} || !known.mayBe(seen) })
+	err := s.notePlace(ctx, func(known, seen place) bool { return known == place{} || !known.mayBe(seen) })
+	if err != nil || !s.IsCopy() {
+		return err
+	}
+	return update(ctx, c, 0, func(a *assignment) error {
+		if a.ID == s.id && s.lacksWitness(ctx, *a) {
+			a.Witness, a.FormerWitness = "", ""
+		}
+		return nil
+	})
 }

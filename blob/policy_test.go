@@ -317,3 +317,17 @@ func TestAFullBucketThatLetsAnUploadBeginFailsItsTrial(t *testing.T) {
 		}
 	}
 }
+
+func TestABucketThatLacksTheLatestWitnessIsACopy(t *testing.T) {
+	a, b := newArchive(t, t.TempDir()), newFakeBucket(t)
+	must(0, a.trust(b.where))
+	s := must(blob.Open(t.Context(), a.client, ""))
+	must(0, s.LeaveWitness(t.Context()))
+	if s.Locate(t.Context()); s.IsCopy() {
+		t.Error("the bucket passes for a copy")
+	}
+	b.refuseIf(http.StatusNotFound, "NoSuchKey", func(r *http.Request) bool { return strings.Contains(r.URL.Path, "/witness-") })
+	if s.Locate(t.Context()); !s.IsCopy() {
+		t.Error("an older copy passes for the bucket")
+	}
+}

@@ -29,7 +29,7 @@ const writeRest = time.Minute
 // ErrTakesNoSaves says that a machine which should be able to save in the store cannot.
 var ErrTakesNoSaves = errors.New("the store takes no saves from this machine")
 
-var errIsCopy = errors.New("is a copy of the folder that was set; if it has taken that one's place, run `ledgerline store set`")
+var errIsCopy = errors.New("is a copy of the store that was set; if it has taken that one's place, run `ledgerline store set`")
 
 // Trial tries a cluster's store, one time after another. Its zero value is ready.
 type Trial struct {

@@ -137,6 +137,7 @@ func (v *verifier) saveFindings(ctx context.Context) error {
 	}
 	if v.via == atHome {
 		_ = v.judge.Claim(ctx) // so that no copy at the same path ends these findings; or else the next collection does
+		v.leaveWitness(ctx)
 	}
 	v.overflow += left
 	for _, f := range found {
@@ -147,6 +148,13 @@ func (v *verifier) saveFindings(ctx context.Context) error {
 	}
 	clear(v.unkept)
 	return nil
+}
+
+// leaveWitness does not wait long for a store that takes no writes. The next finding tries again.
+func (v *verifier) leaveWitness(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, homeTime)
+	defer cancel()
+	_ = v.judge.LeaveWitness(ctx)
 }
 
 // confirm takes back the findings whose files were repaired between their reading and their noting, since the run's end may be weeks away.

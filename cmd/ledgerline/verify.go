@@ -114,7 +114,7 @@ func (v *verifyRun) run(in *invocation) error {
 		v.warn("only uid 0 can keep results, so each run begins afresh and shows in no status")
 	}
 	if v.Store.IsCopy() {
-		v.note("note: " + printable(v.Store.Address()) + " is a copy of the folder that was set, so this run says nothing of the cluster's store; if the copy has taken its place, run `ledgerline store set`")
+		v.note("note: " + printable(v.Store.Address()) + " is a copy of the store that was set, so this run says nothing of the cluster's store; if the copy has taken its place, run `ledgerline store set`")
 	} else if v.Store.OtherAddress() != "" && in.User().UID == 0 {
 		v.note("note: " + printable(v.Store.OtherAddress()) + " may be a copy, so this run is kept apart from those of the cluster's own address")
 	}

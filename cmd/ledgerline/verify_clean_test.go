@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -131,6 +132,30 @@ func TestACopyAtTheStoresPathEndsNoAlarmUntilItIsSet(t *testing.T) {
 	failLine(t, "verify")
 	must(0, os.Rename("store", "true"))
 	must(0, os.Rename("copy", "store"))
+	runLines(t, "verify")
+	expectJudgement(t, health.Damaged, "damaged or missing: 1")
+	must(0, blob.Assign(t.Context(), c, "store", blob.RequireContents))
+	runLines(t, "verify")
+	expectJudgement(t, health.Clean, "")
+}
+
+// Hard links give the snapshot the marker's inode, as a snapshot of the whole disk has.
+func TestASnapshotAtTheStoresPathEndsNoAlarmUntilItIsSet(t *testing.T) {
+	_, c := startWithDeeds(t)
+	stored := filepath.Join("store", must(c.Stat(t.Context(), "/deeds/one")).Locator)
+	must(0, os.Rename(stored, "away"))
+	failLine(t, "verify")
+	must(0, os.Rename("away", stored))
+	runLines(t, "verify")
+	must(0, exec.Command("cp", "-al", "store", "snapshot").Run())
+	must(0, os.Remove(stored))
+	failLine(t, "verify")
+	failLine(t, "verify")
+	if left := must(filepath.Glob("store/*/cells/witness-*")); len(left) != 2 {
+		t.Errorf("three findings have left %v", left)
+	}
+	must(0, os.Rename("store", "true"))
+	must(0, os.Rename("snapshot", "store"))
 	runLines(t, "verify")
 	expectJudgement(t, health.Damaged, "damaged or missing: 1")
 	must(0, blob.Assign(t.Context(), c, "store", blob.RequireContents))
