@@ -193,9 +193,15 @@ func setAttrRequest(in *fuse.SetAttrIn) meta.Request {
 	return request
 }
 
-// setAttr does not store a draft first, since programs that copy set the owner, mode and times between the last write and the close.
+// setAttr does not store its caller's draft first, since programs that copy set the owner, mode and times between the last write and the close.
 func (fs *filesystem) setAttr(v *view, header *fuse.InHeader, request meta.Request) error {
 	n := v.node
+	if fs.shared && n.hasDraft() {
+		err := fs.saveBeforeSetter(n, header.Uid)
+		if err != nil {
+			return err
+		}
+	}
 	n.work.Lock()
 	defer n.work.Unlock()
 	n.alias.translate(&request)

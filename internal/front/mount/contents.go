@@ -412,7 +412,12 @@ func (fs *filesystem) edit(h *handle, end uint64, lock func(*node), apply change
 	defer fs.updateKernelInChange(h.view)
 	lock(h.node)
 	defer h.node.work.Unlock()
-	err := fs.editLocked(h, end, apply)
+	err := fs.saveBeforeWriter(h)
+	if err != nil {
+		h.noteChange(err)
+		return err
+	}
+	err = fs.editLocked(h, end, apply)
 	if err == nil {
 		h.progress.killedEarly = false // another process does the writing
 	}
