@@ -761,8 +761,10 @@ type CopyRangeReply struct {
 	Checkpoint uint64 `protobuf:"varint,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	Records    []byte `protobuf:"bytes,2,opt,name=records,proto3" json:"records,omitempty"`
 	// The first key that did not fit; empty if the range reached its end.
-	Next          []byte  `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
-	AsOf          *Moment `protobuf:"bytes,4,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	Next []byte  `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	AsOf *Moment `protobuf:"bytes,4,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	// The executors that served other records, if those that agree on these could be just a damaged copy and a liar.
+	DisputedBy    []string `protobuf:"bytes,5,rep,name=disputed_by,json=disputedBy,proto3" json:"disputed_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -821,6 +823,13 @@ func (x *CopyRangeReply) GetNext() []byte {
 func (x *CopyRangeReply) GetAsOf() *Moment {
 	if x != nil {
 		return x.AsOf
+	}
+	return nil
+}
+
+func (x *CopyRangeReply) GetDisputedBy() []string {
+	if x != nil {
+		return x.DisputedBy
 	}
 	return nil
 }
@@ -6286,14 +6295,16 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12#\n" +
 	"\revery_variant\x18\x03 \x01(\bR\feveryVariant\x12!\n" +
-	"\fnewest_rules\x18\x04 \x01(\rR\vnewestRules\"\x8a\x01\n" +
+	"\fnewest_rules\x18\x04 \x01(\rR\vnewestRules\"\xab\x01\n" +
 	"\x0eCopyRangeReply\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\x04R\n" +
 	"checkpoint\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\fR\x04next\x12*\n" +
-	"\x05as_of\x18\x04 \x01(\v2\x15.ledgerline.v1.MomentR\x04asOf\"7\n" +
+	"\x05as_of\x18\x04 \x01(\v2\x15.ledgerline.v1.MomentR\x04asOf\x12\x1f\n" +
+	"\vdisputed_by\x18\x05 \x03(\tR\n" +
+	"disputedBy\"7\n" +
 	"\x06Moment\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x06R\x03era\x12\x1b\n" +
 	"\twall_time\x18\x02 \x01(\x03R\bwallTime\"L\n" +

@@ -36,12 +36,12 @@ the keys of a bucket's blobs, so only its owner may read it. See docs/operating/
 			if err != nil {
 				return err
 			}
-			return mark.settle(in.ctx, export(in, o.job(cmd, filepath.Dir(in.args[0])), cells, in.args[0], mark))
+			return mark.settle(in.ctx, export(in, o.job(cmd, filepath.Dir(in.args[0])), cells, in.args[0], mark, watchDisputes(in.ctx, in.Status)))
 		})
 	}))
 }
 
-func export(in *invocation, job backup.Job, cells []backup.Live, path string, mark *exportMark) error {
+func export(in *invocation, job backup.Job, cells []backup.Live, path string, mark *exportMark, d disputes) error {
 	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
 		return about(path, errors.New("it is not a regular file; name one"))
 	}
@@ -54,6 +54,13 @@ func export(in *invocation, job backup.Job, cells []backup.Live, path string, ma
 	if err := errors.Join(err, draft.Sync(), draft.Close()); err != nil {
 		return err
 	}
+	disputants, err := d.disputants(in.ctx, parts)
+	if err != nil {
+		return err
+	}
+	if disputants != "" {
+		path += disputedSuffix
+	}
 	err = mark.finish(in.ctx, job, draft.Name(), digest)
 	if err == nil {
 		err = os.Rename(draft.Name(), path)
@@ -61,6 +68,10 @@ func export(in *invocation, job backup.Job, cells []backup.Live, path string, ma
 	mark.kept = err == nil
 	if err := errors.Join(err, syncFolder(filepath.Dir(path))); err != nil {
 		return err
+	}
+	if disputants != "" {
+		return fmt.Errorf("%w: %s contradicted the other copies, which are too few to rule out a damaged one and a liar. It is kept as %s, with the sha256 %s: see docs/operating/BACKUP.md",
+			errDisputed, disputants, path, digest)
 	}
 	text := ""
 	for _, part := range parts {

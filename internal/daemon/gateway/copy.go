@@ -50,6 +50,8 @@ type inquiry struct {
 	unheard map[string]string
 	// answers has room for all.
 	answers chan testimony
+	// disputedBy has those that contradicted a verdict which is not corroborated.
+	disputedBy []string
 }
 
 // proof is what an answer needs. Two variants that agree on a store's records may be a rotten copy and a liar.
@@ -139,6 +141,9 @@ func (q *inquiry) verdict(ctx context.Context, asked int) (*wire.Message, error)
 	if q.awaitsHonest() {
 		return nil, fmt.Errorf("%w: too few copies vouch for the records, and these did not answer: %s", meta.NoMajority, strings.Join(slices.Sorted(maps.Keys(q.unheard)), ", "))
 	}
+	for _, claim := range poll.Dissent(verdict) {
+		q.disputedBy = append(q.disputedBy, claim.Executor)
+	}
 	return answer, nil
 }
 
@@ -154,10 +159,10 @@ func (q *inquiry) next(ctx context.Context, overdue <-chan time.Time) (t testimo
 	return t, false
 }
 
-func (s cellService) inquire(ctx context.Context, view *wire.View, questions map[string]*wire.Message, needed proof) (*wire.Message, error) {
+func (s cellService) inquire(ctx context.Context, view *wire.View, questions map[string]*wire.Message, needed proof) (answer *wire.Message, disputedBy []string, err error) {
 	asked := len(questions)
 	if asked < 2 {
-		return nil, fmt.Errorf("%w: fewer than two variants can serve the records", meta.NoMajority)
+		return nil, nil, fmt.Errorf("%w: fewer than two variants can serve the records", meta.NoMajority)
 	}
 	q := &inquiry{proof: needed, questions: questions, unheard: view.Witnesses(), answers: make(chan testimony, asked)}
 	defer s.post(func() { s.inquiries = slices.DeleteFunc(s.inquiries, func(other *inquiry) bool { return other == q }) })
@@ -172,9 +177,10 @@ func (s cellService) inquire(ctx context.Context, view *wire.View, questions map
 		answer(room)
 	})
 	if !opened {
-		return nil, fmt.Errorf("%w: too many copies are under way", meta.Overloaded)
+		return nil, nil, fmt.Errorf("%w: too many copies are under way", meta.Overloaded)
 	}
-	return q.verdict(ctx, asked)
+	answer, err = q.verdict(ctx, asked)
+	return answer, q.disputedBy, err
 }
 
 // viewAt waits for a fresh view in which a checkpoint is certified.
@@ -247,7 +253,7 @@ func (s cellService) copyRange(ctx context.Context, in *api.CopyRangeRequest) (*
 			Checkpoint: checkpoint, Start: in.Start, End: in.End, LimitBytes: copyRangeBytes, DigestOnly: i >= senders,
 		}}}
 	}
-	answer, err := s.inquire(ctx, view, questions, needed)
+	answer, disputedBy, err := s.inquire(ctx, view, questions, needed)
 	if err != nil {
 		return nil, api.StatusError(err)
 	}
@@ -258,7 +264,7 @@ func (s cellService) copyRange(ctx context.Context, in *api.CopyRangeRequest) (*
 	if err != nil {
 		return nil, api.StatusError(err)
 	}
-	return &api.CopyRangeReply{Checkpoint: checkpoint, Records: answer.GetRange().GetRecords(), Next: answer.GetRange().GetNext(), AsOf: momentOf(certified)}, nil
+	return &api.CopyRangeReply{Checkpoint: checkpoint, Records: answer.GetRange().GetRecords(), Next: answer.GetRange().GetNext(), AsOf: momentOf(certified), DisputedBy: disputedBy}, nil
 }
 
 func momentOf(view *wire.View) *api.Moment {
@@ -286,7 +292,7 @@ func (s cellService) CopyChanges(ctx context.Context, in *api.CopyChangesRequest
 	if len(questions) < 2 && in.Checkpoint <= view.Forgotten {
 		return nil, api.StatusError(fmt.Errorf("%w: checkpoint %d is no longer kept", meta.CursorExpired, in.Checkpoint))
 	}
-	answer, err := s.inquire(ctx, view, questions, twoVariants)
+	answer, _, err := s.inquire(ctx, view, questions, twoVariants)
 	if err != nil {
 		return nil, api.StatusError(err)
 	}

@@ -120,3 +120,22 @@ func TestAnExportTakesNothingFromTwoCopiesWhileAnHonestOneIsUnheard(t *testing.T
 		})
 	}
 }
+
+func TestARangeThatTwoCopiesGiveAgainstAThirdIsDisputed(t *testing.T) {
+	for heard, want := range map[string]string{"a1=x b1=x c1=y": "c1", "c1=y a1=x b1=x": "c1", "a1=x b1=x": "", "c1=y a1=x b1=x d1=x": "", "c1=y a1=x b1=x a2=x b2=x": ""} {
+		synctest.Test(t, func(t *testing.T) {
+			answers := strings.Fields(heard)
+			q := &inquiry{answers: make(chan testimony, len(answers))}
+			for _, answer := range answers {
+				executor, records, _ := strings.Cut(answer, "=")
+				r := &wire.Range{Records: []byte(records)}
+				r.Statement = &wire.Statement{Digests: r.Digest()}
+				q.answers <- testimony{executor, executor[:1], &wire.Message{Body: &wire.Message_Range{Range: r}}}
+			}
+			_, err := q.verdict(t.Context(), len(answers))
+			if err != nil || strings.Join(q.disputedBy, " ") != want {
+				t.Errorf("of %s, it is disputed by %q (%v)", heard, q.disputedBy, err)
+			}
+		})
+	}
+}

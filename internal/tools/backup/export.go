@@ -13,6 +13,8 @@ type Exported struct {
 	format.Cell
 	Records uint64 `json:"records"`
 	Inodes  uint64 `json:"inodes"`
+	// DisputedBy has the executors that served other records. Either they are wrong, or the backup is.
+	DisputedBy []string `json:"-"`
 }
 
 // Export writes a backup of the cells as of one moment, and returns its SHA-256.
@@ -58,7 +60,7 @@ func (s *snapshot) checkCells(ctx context.Context, copied int) error {
 // close: only that keeps a vault from locking a deposit that was still under way.
 func (s *snapshot) export(ctx context.Context, cell format.Cell, w *format.Writer) (part Exported, err error) {
 	defer s.close()
-	part.Cell = cell
+	part.Cell, part.DisputedBy = cell, s.disputedBy
 	w.Begin(part.Cell)
 	err = s.each(ctx, "writing", func(key, value []byte) error {
 		switch key[0] {

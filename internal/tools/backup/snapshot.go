@@ -39,6 +39,8 @@ const (
 	// After a range that failed or took slowRange, every variant is asked for waryFor, so that two can do without the third.
 	slowRange = 1500 * time.Millisecond
 	waryFor   = 30 * time.Second
+	// A range that is disputed is asked for disputeTries times, since a copy that could settle that may only have been late.
+	disputeTries = 5
 )
 
 // Source is a live cell, as client.Source gives it.
@@ -82,6 +84,8 @@ type snapshot struct {
 	last uint64
 	// spans are those being copied, one a lane.
 	spans int
+	// disputedBy has the executors that contradicted a range which too few others bore out.
+	disputedBy []string
 	tally
 }
 
@@ -297,10 +301,25 @@ func (s *snapshot) divide(left []span, stride uint64) []span {
 	return left
 }
 
-func (s *snapshot) fetchRange(ctx context.Context, keys span) (reply *api.CopyRangeReply, err error) {
+func (s *snapshot) fetchRange(ctx context.Context, keys span) (*api.CopyRangeReply, error) {
+	for tries := 1; ; tries++ {
+		reply, err := s.askForRange(ctx, keys, tries > 1)
+		if err != nil || len(reply.DisputedBy) == 0 || tries == disputeTries || s.isDisputed() {
+			return reply, err
+		}
+	}
+}
+
+func (s *snapshot) isDisputed() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.disputedBy) > 0
+}
+
+func (s *snapshot) askForRange(ctx context.Context, keys span, ofEveryCopy bool) (reply *api.CopyRangeReply, err error) {
 	err = persist(ctx, func(again bool) error {
 		began := time.Now()
-		everyVariant := again || began.UnixNano() < s.waryUntil.Load()
+		everyVariant := ofEveryCopy || again || began.UnixNano() < s.waryUntil.Load()
 		reply, err = s.Range(ctx, &api.CopyRangeRequest{Start: keys.start, End: keys.end, EveryVariant: everyVariant, NewestRules: uint32(meta.NewestRules)})
 		if !everyVariant && (err != nil || time.Since(began) >= slowRange) {
 			s.waryUntil.Store(time.Now().Add(waryFor).UnixNano())
@@ -317,6 +336,7 @@ func (s *snapshot) keepRange(asked span, reply *api.CopyRangeReply) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.last = max(s.last, reply.Checkpoint)
+	s.disputedBy = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.disputedBy, reply.DisputedBy))))
 	for c := range record.Batch(reply.Records).All() {
 		if err := s.ranges.Add(c); err != nil {
 			return err
