@@ -177,9 +177,23 @@ func TestABucketInWhichAUserCanDestroyIsRefused(t *testing.T) {
 
 			must(0, a.trust(b.where))
 			_, err = a.openAsUser()
-			a.fails(err, nil, "opening it on the administrator's word")
+			a.fails(err, map[string]error{"removing versions": blob.ErrStrongKeys}[name], "opening it on the administrator's word")
 		})
 	}
+}
+
+func TestATrustedPolicyLetsNoUserDestroyForGood(t *testing.T) {
+	a, b := newArchive(t, t.TempDir()), newFakeBucket(t)
+	b.limitUser(t, func(r *http.Request) bool { return r.Method != http.MethodDelete || !r.URL.Query().Has("versionId") })
+	must(0, a.trust(b.where))
+	_, err := a.openAsUser()
+	a.fails(err, blob.ErrStrongKeys, "opening a bucket with no versions")
+	must(0, b.objects.SetVersioningConfiguration("archive", gofakes3.VersioningConfiguration{Status: gofakes3.VersioningEnabled}))
+	_, err = a.openAsUser()
+	a.fails(err, nil, "opening one whose versions she cannot remove")
+	must(0, b.objects.SetVersioningConfiguration("archive", gofakes3.VersioningConfiguration{Status: gofakes3.VersioningSuspended}))
+	_, err = a.openAsUser()
+	a.fails(err, blob.ErrStrongKeys, "opening one that has suspended them")
 }
 
 func TestAUsersKeysMustDoHerWorkAndNoMore(t *testing.T) {
@@ -277,4 +291,43 @@ func TestTrialsOfABucketKeepTheirKeysAndMissNoLoss(t *testing.T) {
 	b.serveWith(func(w http.ResponseWriter, r *http.Request) { refuse(w, r, http.StatusNotFound, "NoSuchBucket") })
 	_, err = trial.TrySaving(t.Context(), a.client)
 	a.fails(err, blob.ErrTakesNoSaves, "a bucket that is gone")
+}
+
+func TestAFullBucketThatLetsAnUploadBeginFailsItsTrial(t *testing.T) {
+	for _, takesParts := range []bool{true, false} {
+		a, b := newArchive(t, t.TempDir()), newFakeBucket(t)
+		must(0, a.trust(b.where))
+		before := b.shows("", "<Key>")
+		for _, want := range []error{nil, blob.ErrTakesNoSaves} {
+			b.serveWith(func(w http.ResponseWriter, r *http.Request) {
+				switch {
+				case r.Method == http.MethodPost && r.URL.Query().Has("uploads") && !takesParts:
+					refuse(w, r, http.StatusNotImplemented, "NotImplemented")
+				case r.Method == http.MethodPut && want != nil:
+					refuse(w, r, http.StatusBadRequest, "XMinioAdminBucketQuotaExceeded")
+				default:
+					b.s3.ServeHTTP(w, r)
+				}
+			})
+			_, err := new(blob.Trial).TrySaving(t.Context(), a.client)
+			a.fails(err, want, fmt.Sprint("a bucket that takes parts: ", takesParts))
+		}
+		if b.shows("", "<Key>") != before {
+			t.Error("the trials have left an object")
+		}
+	}
+}
+
+func TestABucketThatLacksTheLatestWitnessIsACopy(t *testing.T) {
+	a, b := newArchive(t, t.TempDir()), newFakeBucket(t)
+	must(0, a.trust(b.where))
+	s := must(blob.Open(t.Context(), a.client, ""))
+	must(0, s.LeaveWitness(t.Context()))
+	if s.Locate(t.Context()); s.IsCopy() {
+		t.Error("the bucket passes for a copy")
+	}
+	b.refuseIf(http.StatusNotFound, "NoSuchKey", func(r *http.Request) bool { return strings.Contains(r.URL.Path, "/witness-") })
+	if s.Locate(t.Context()); !s.IsCopy() {
+		t.Error("an older copy passes for the bucket")
+	}
 }

@@ -68,6 +68,8 @@ func (v *verifier) begin(ctx context.Context) error {
 	if v.Resume && stopped != nil && stopped.Top == v.now.Top && stopped.Store == v.now.Store {
 		v.now = *stopped
 		v.now.Result = Result{Began: stopped.Began, Repaired: stopped.Repaired} // the walk counts the rest again
+	} else if v.subject.path != "/" && v.subject.store == "" {
+		v.now.Starts = startsOf(ctx, v.books.Client())
 	}
 	return nil
 }
@@ -135,6 +137,7 @@ func (v *verifier) saveFindings(ctx context.Context) error {
 	}
 	if v.via == atHome {
 		_ = v.judge.Claim(ctx) // so that no copy at the same path ends these findings; or else the next collection does
+		v.leaveWitness(ctx)
 	}
 	v.overflow += left
 	for _, f := range found {
@@ -145,6 +148,13 @@ func (v *verifier) saveFindings(ctx context.Context) error {
 	}
 	clear(v.unkept)
 	return nil
+}
+
+// leaveWitness does not wait long for a store that takes no writes. The next finding tries again.
+func (v *verifier) leaveWitness(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, homeTime)
+	defer cancel()
+	_ = v.judge.LeaveWitness(ctx)
 }
 
 // confirm takes back the findings whose files were repaired between their reading and their noting, since the run's end may be weeks away.
@@ -199,7 +209,11 @@ func (v *verifier) finish(ctx context.Context) error {
 		r.Unfinished = nil
 		r.Failed = nil
 		r.Parts = v.parts
+		r.Starts = v.now.Starts
 	})
+	if err == nil {
+		v.proveWhole(ctx)
+	}
 	return err
 }
 

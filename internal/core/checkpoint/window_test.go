@@ -125,7 +125,7 @@ func TestAResyncYieldsToTheSeatsBacklogAndNotToDistance(t *testing.T) {
 	const fast = 2e9
 	b := newWiredBench("a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2")
 	view := b.manager.view
-	view.WaitMs = 200
+	view.WaitMs, view.Seats = 200, []*wire.Seat{{Executor: "a1"}}
 	b.run(5, fast)
 	easy := b.run(5, fast)
 	view.Budget = &wire.Budget{Full: true}
@@ -133,6 +133,11 @@ func TestAResyncYieldsToTheSeatsBacklogAndNotToDistance(t *testing.T) {
 	pressed := b.run(5, fast)
 	if easy < 200e6 || pressed > easy/4 || pressed == 0 {
 		t.Errorf("it copies %d MB/s while rounds take long, and %d while work waits for the seats", easy/1e6, pressed/1e6)
+	}
+	b.manager.distant = []string{"a1"}
+	b.run(5, fast)
+	if apart := b.run(5, fast); apart < easy*9/10 {
+		t.Errorf("it copies %d MB/s while work waits for seats on other machines", apart/1e6)
 	}
 }
 
@@ -174,5 +179,23 @@ func TestAResyncFromOtherMachinesYieldsToDelayAndToNothingElse(t *testing.T) {
 	crowded := b.run(10, fast)
 	if busy < 200e6 || crowded > 200e3 || crowded == 0 {
 		t.Errorf("it copies %d MB/s in a cell that is busy but prompt, and %d kB/s while links are crowded", busy/1e6, crowded/1e3)
+	}
+}
+
+type busyLoop struct{ *bench }
+
+func (busyLoop) Missed() node.Ticks { return 1 }
+
+func TestTheTimeLeftCountsTicksThatWereLeftOut(t *testing.T) {
+	b := newBench()
+	mgr := b.manager
+	mgr.env, mgr.resync = busyLoop{b}, newResync([]span{{[]byte{entryTable}, []byte{entryTable + 1}}}, 0, false)
+	for range 5 * node.Second {
+		mgr.Tick()
+	}
+	half := amount{Records: 1000, Bytes: 90_000}
+	mgr.resync.meter.advance(tally{All: half, Entries: half, Files: 2 * half.Records}, mgr.ticks)
+	if left := mgr.resync.progress(mgr.ticks).SecondsLeft; left != 10 {
+		t.Errorf("half took 10 s, and the rest is said to take %d", left)
 	}
 }

@@ -32,9 +32,10 @@ type offers struct {
 // It goes by Raft's own state: one whose disk hangs can win an election, and never apply an entry.
 func (m *Monitor) compareMonitors() {
 	r := m.replica
-	m.ping(m.fitness.Tick(r.diskWait(), r.raft == nil, m.state.Seats))
+	own := fitness.Condition{Missed: m.env.Missed(), Delay: r.watch.Longest(), DiskWait: r.diskWait(), Abstains: r.raft == nil, Leads: r.leads()}
+	m.ping(m.fitness.Tick(own, m.state.Seats))
 	for _, id := range m.cell.Monitors {
-		m.census.Of(id).Slow = m.fitness.HasSlowDisk(id)
+		m.census.Of(id).SlowDisk, m.census.Of(id).MissesTicks = m.fitness.HasSlowDisk(id), m.fitness.IsSlow(id)
 	}
 	r.ageOffers()
 	if !r.leads() || r.handingOver() {
@@ -46,7 +47,7 @@ func (m *Monitor) compareMonitors() {
 	}
 	i := slices.IndexFunc(successors, func(id string) bool { return r.mayOffer(m.idOf(id)) })
 	if i >= 0 {
-		m.env.Log().Warn("handing the lead to a fitter monitor", "monitor", successors[i], "disk_wait", r.diskWait().Duration())
+		m.env.Log().Warn("handing the lead to a fitter monitor", "monitor", successors[i], "disk_wait", r.diskWait().Duration(), "slowness", m.fitness.Slowness().Duration())
 		r.handOver(m.idOf(successors[i]))
 	}
 }

@@ -3,9 +3,9 @@ package judge
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"ledgerline/internal/core/node"
-	"ledgerline/internal/core/wire"
 )
 
 // A challenger starts from a fresh checkpoint, and so is level once however slow it is. One that keeps the pace
@@ -16,7 +16,9 @@ const (
 	trialTenths = 15
 	// It keeps the pace if its least lag in the last recentTenths of those is within marginTicks of its least in all.
 	recentTenths = 3
+	// It may lose more than that, if its seat's holder is behind and has lost betterFactor times as much in the same time.
 	marginTicks  = node.Tenth / 2
+	betterFactor = 3
 	// It lags once it has failed that for slipTicks, which one short stall does not bring about, and until it has passed for steadyTicks.
 	// By then a holder that is its equal has shown that it gains.
 	slipTicks   = 3 * node.Tenth
@@ -28,9 +30,8 @@ const (
 
 // pace is how an executor's votes have moved beside the others' in each of the last tenths of a second, oldest first.
 type pace struct {
-	// lags are the least for which a vote has been due, and backlogs the least age of its backlog.
-	lags     [trialTenths]node.Ticks
-	backlogs [gainTenths + 1]node.Ticks
+	// lags are the least by which its backlog has been older than the two fastest holders'.
+	lags [trialTenths]node.Ticks
 	// costs are the least cost of its backlog, and ordered is the cost of all rounds when the tenth began.
 	costs, ordered [gainTenths + 1]uint64
 	// levelAt is when it was last back at its least lag.
@@ -47,16 +48,26 @@ func noteLeast[T cmp.Ordered](tenths []T, value T, now node.Ticks) {
 	tenths[last] = min(tenths[last], value)
 }
 
-// followPace takes for how long a vote has been due.
-func (j *Judge) followPace(t *tenure, lag node.Ticks) {
+// loss is the ground that it has lost, and not made up.
+func (p *pace) loss() node.Ticks {
+	return slices.Min(p.lags[trialTenths-recentTenths:]) - slices.Min(p.lags[:])
+}
+
+// followPace comes to the holders first.
+func (j *Judge) followPace(t *tenure) {
 	p := &t.pace
 	backlog := j.votes.backlogAfter(t.voted, j.now)
-	noteLeast(p.lags[:], lag, j.now)
-	noteLeast(p.backlogs[:], backlog.Age, j.now)
+	noteLeast(p.lags[:], max(backlog.Age-j.Unsettled().Age, 0), j.now)
+	t.Lag += (backlog.Age.Duration() - t.Lag) / time.Duration(node.Second)
 	noteLeast(p.costs[:], backlog.Cost, j.now)
 	noteLeast(p.ordered[:], j.votes.cost, j.now)
 
-	level := !t.Behind && slices.Min(p.lags[trialTenths-recentTenths:]) <= slices.Min(p.lags[:])+marginTicks
+	margin, holder := marginTicks, j.tenures[t.Challenges]
+	holderIsSlow := holder != nil && holder.Slow()
+	if holderIsSlow {
+		margin = max(margin, holder.pace.loss()/betterFactor)
+	}
+	level := !t.Behind && p.loss() <= margin
 	if level {
 		p.levelAt = j.now
 	}
@@ -66,36 +77,20 @@ func (j *Judge) followPace(t *tenure, lag node.Ticks) {
 	}
 	t.Lags = j.Within(steadyTicks, t.LaggedAt)
 	t.KeepsPace = tried && level && !t.Lags
-	t.Gains = t.Slow() && p.gains()
-	if t.Gains {
+	if t.Slow() && p.gains() {
 		t.GainedAt = j.now
+	}
+	if t.Lags && holderIsSlow && holder.Variant != t.Variant {
+		holder.TwoLaggedAt = j.now
 	}
 }
 
 // gains looks at the last two tenths, since the last may have only just begun.
 func (p *pace) gains() bool {
-	younger := slices.Min(p.backlogs[gainTenths-1:])+marginTicks <= p.backlogs[0]
+	younger := slices.Min(p.lags[trialTenths-2:])+marginTicks <= p.lags[trialTenths-1-gainTenths]
 	margin := (p.ordered[gainTenths] - p.ordered[0]) / uint64(gainTenths*node.Tenth/marginTicks)
 	return younger || slices.Min(p.costs[gainTenths-1:])+margin < p.costs[0]
 }
 
 // Within reports whether one of a Standing's times, which is 0 for never, was less than so long ago.
 func (j *Judge) Within(span, at node.Ticks) bool { return at != 0 && j.now-at < span }
-
-// noteTwoLag marks each holder that is behind with votes that still come, while its challenger of another variant lags too.
-func (j *Judge) noteTwoLag() {
-	for _, challenger := range j.tenures[wire.SeatCount:] {
-		if challenger == nil || !challenger.Lags {
-			continue
-		}
-		holder := j.tenures[challenger.Challenges]
-		if holder != nil && holder.Variant != challenger.Variant && holder.Slow() {
-			holder.TwoLaggedAt = j.now
-		}
-	}
-}
-
-// TwoLag reports whether a holder and its challenger of another variant both lag. One of them is honest, so the load is too high.
-func (j *Judge) TwoLag() bool {
-	return slices.ContainsFunc(j.holders(), func(t *tenure) bool { return t != nil && j.Within(1, t.TwoLaggedAt) })
-}

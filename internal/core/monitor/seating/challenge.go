@@ -2,6 +2,7 @@ package seating
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 
 	"ledgerline/internal/core/monitor/judge"
@@ -96,7 +97,7 @@ func (d *draft) challenge(seat int) {
 	}
 	c := &d.contests[seat]
 	heard := d.heardChallengers(seat)
-	promising := func(challenger *wire.Seat) bool { return d.ready(challenger) && !d.isNoBetter(challenger, seat) }
+	promising := func(challenger *wire.Seat) bool { return d.isPromising(challenger, seat) }
 	if slices.ContainsFunc(heard, promising) || len(heard) > 0 && d.now < c.rivalAt {
 		return
 	}
@@ -154,9 +155,9 @@ func (d *draft) givesWay(challengers []*wire.Seat) int {
 }
 
 // begin starts a tenure from a checkpoint cut in this very round, so that the executor never
-// meets the request that felled the holder. If nobody is left to certify one, it replays from its own.
+// meets the request that felled the holder. If nobody is left to certify one soon, it replays from its own.
 func (d *draft) begin(place int, standby *wire.Seat) {
-	if d.othersSettle(int(standby.Challenges)) {
+	if d.othersSettle(int(standby.Challenges)) && !slices.ContainsFunc(d.places[:wire.SeatCount], d.holdsUp) {
 		d.entry.Cut = true
 		standby.Base = d.state.LastCut() + 1
 	}
@@ -197,7 +198,9 @@ func (d *draft) eligible(seat int, member node.Member) bool {
 		if place < wire.SeatCount || named.Variant != member.Variant || !d.judge.Present(named.Executor) {
 			continue
 		}
-		if int(named.Challenges) != seat || d.judge.Deadlocked() {
+		// One that only lingers for another seat, and could not take this one, keeps no better copy from it.
+		own := int(named.Challenges)
+		if own != seat && (d.wants(own) || d.isPromising(named, seat)) || d.judge.Deadlocked() {
 			return false
 		}
 	}
@@ -228,6 +231,7 @@ func (d *draft) drawbacks(candidate *wire.Seat) []uint64 {
 		named = append(named, challenger.Executor)
 	}
 	sameVariant := func(executor string) bool { return d.judge.VariantOf(executor) == candidate.Variant }
+	machine, exposure := d.machineOf(candidate.Executor), d.exposure(candidate.Executor, d.likelyHolders(), seat)
 	return []uint64{
 		oneIf(slices.Contains(d.contests[seat].tried, candidate.Executor)),
 		oneIf(!d.judge.Current(candidate.Executor)),
@@ -235,17 +239,20 @@ func (d *draft) drawbacks(candidate *wire.Seat) []uint64 {
 		oneIf(slices.ContainsFunc(named, sameVariant)),
 		d.distrust(seat, candidate.Variant),
 		oneIf(d.state.Doubts(candidate.Executor)),
-		uint64(d.exposure(candidate.Executor, d.likelyHolders(), seat)),
+		oneIf(d.lagsOn(machine)),
+		oneIf(avoided(d.tooSlowOn(machine)) || exposure >= everySeat),
+		uint64(exposure),
+		uint64(bits.Len64(uint64(d.census.MachineDelay(candidate.Executor) / node.Tick))),
 		d.state.Certified - candidate.Base,
 	}
 }
 
-// likelyHolders returns the holders, with a challenger for each vacant seat that has one.
+// likelyHolders returns the holders, with a challenger for each seat in trouble that has one.
 func (d *draft) likelyHolders() []*wire.Seat {
 	holders := slices.Clone(d.places[:wire.SeatCount])
 	for _, challenger := range d.places[wire.SeatCount:] {
-		if holders[challenger.Challenges].Empty() {
-			holders[challenger.Challenges] = challenger
+		if seat := int(challenger.Challenges); !challenger.Empty() && holders[seat] == d.places[seat] && d.inTrouble(seat) {
+			holders[seat] = challenger
 		}
 	}
 	return holders
