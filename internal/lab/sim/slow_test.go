@@ -10,8 +10,16 @@ import (
 
 // usualSlowCases are those that `make test` runs, each at one seed. A run takes some seconds, so `make simulate` has the rest.
 var usualSlowCases = map[string]uint64{
-	"three/nobody/sound": 2,
-	"apart/seat/cpu7":    1,
+	"three/executors/paused-alike":     1,
+	"three/seat/mild":                  1,
+	"three/reserves-machine/cpu7":      1,
+	"three/leaders-machine/cpu50":      2,
+	"three/leaders-machine/stutter21":  1,
+	"three/beside-a-laggard/cpu7":      2,
+	"apart/leader/link50":              1,
+	"apart/standby-above-rating/cpu50": 1,
+	"apart/leader-and-seat/stutter11":  1,
+	"apart/follower-in-election/cpu50": 2,
 }
 
 var everySlowCase = flag.Bool("every-slow-case", false, "run all the cases of slow machines, with -plot-seeds seeds each")
