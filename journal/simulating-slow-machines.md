@@ -42,6 +42,19 @@ Of the first 69 cases at seeds 1 and 2, 53 runs of 138 failed.
 | LIM8 | `three/executors/paused-alike`, 1 | Five sound executors ejected in 25 s |
 | New | `apart/leader/link50`, 1 | No answer for 15.4 s |
 
+## What it showed during the redesign
+
+The three new loops were swept together as they changed. These faults showed only there, and each was mended:
+
+- A machine with stops of under 10 ms was not measured slow, so two seats there had no challenger for as long as it lasted.
+- A lagging liar and the slow holder that it had overtaken counted as two witnesses of a full cell, which was then braked to a quarter of its load.
+- A shortfall outlived the holders that had shown it.
+- Both challengers for a slow machine's two seats were named on the machine that had the third.
+
+With all three merged, 6 of 228 runs failed (76 cases, seeds 1 to 3), and then 1 of 76 at a new seed after the last of those changes.
+What is left is LIM4a: two seats slow down together, in `three/moving/cpu50` and at some seeds of `apart/two-seats/mild-and-short`.
+Ten cases that failed before the redesign are in `TestSlowMachines`. Under `go test` they take about 14 processor-seconds each on a busy machine.
+
 ## On real processes
 
 The fault `slow` stops and continues processes by signals. A control group's quota would need root, and limits processor time and not speed, so a lightly loaded node would feel nothing.
