@@ -165,6 +165,14 @@ func TestTwoSeatsThatLeaveASlowMachineDoNotBothJoinTheThird(t *testing.T) {
 	}
 }
 
+func TestARivalDoesNotComeFromTheMachineThatHasJustFailedAgain(t *testing.T) {
+	c := spread("a1@x b1@y c1@z d1@x b2@z c2@x")
+	c.obey(t, "run 1s", "c1 b2: become slow", "run 5s", "b1: become slow", "run 4s")
+	if !c.state.Holds("c2") || c.judge.Voting() < wire.SeatCount {
+		t.Error(c.status())
+	}
+}
+
 func TestNoSeatIsSpreadToAMachineWhileItIsMeasuredSlow(t *testing.T) {
 	c := spread(threeMachines)
 	c.delayWarden("z", 30*time.Millisecond)

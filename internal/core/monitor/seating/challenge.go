@@ -232,15 +232,19 @@ func (d *draft) drawbacks(candidate *wire.Seat) []uint64 {
 	}
 	sameVariant := func(executor string) bool { return d.judge.VariantOf(executor) == candidate.Variant }
 	machine, exposure := d.machineOf(candidate.Executor), d.exposure(candidate.Executor, d.likelyHolders(), seat)
+	// A machine that was too slow, and whose standby has now been tried in vain, is very likely slow still.
+	avoidedMachine := avoided(d.tooSlowOn(machine))
+	sameMachine := func(executor string) bool { return avoidedMachine && d.machineOf(executor) == machine }
 	return []uint64{
 		oneIf(slices.Contains(d.contests[seat].tried, candidate.Executor)),
 		oneIf(!d.judge.Current(candidate.Executor)),
 		oneIf(d.onSlowMachine(candidate.Executor)),
+		oneIf(slices.ContainsFunc(named, sameMachine)),
 		oneIf(slices.ContainsFunc(named, sameVariant)),
 		d.distrust(seat, candidate.Variant),
 		oneIf(d.state.Doubts(candidate.Executor)),
 		oneIf(d.lagsOn(machine)),
-		oneIf(avoided(d.tooSlowOn(machine)) || exposure >= everySeat),
+		oneIf(avoidedMachine || exposure >= everySeat),
 		uint64(exposure),
 		uint64(bits.Len64(uint64(d.census.MachineDelay(candidate.Executor) / node.Tick))),
 		d.state.Certified - candidate.Base,

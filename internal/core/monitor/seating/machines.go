@@ -116,8 +116,10 @@ func (d *draft) lagsOn(machine string) (lags bool) {
 }
 
 // seemsSound reports whether an executor's machine may get a seat that is in order where it is.
+// Three seats on one machine are worth a trial on any other, since none of them would be behind if that slowed.
 func (d *draft) seemsSound(executor string) bool {
-	return !d.onSlowMachine(executor) && !avoided(d.tooSlowOn(d.machineOf(executor)))
+	together := len(d.holdersAwayFrom(d.state.Seats[0].Executor)) == 0 && len(d.holdersAwayFrom(executor)) == wire.SeatCount
+	return !d.onSlowMachine(executor) && (together || !avoided(d.tooSlowOn(d.machineOf(executor))))
 }
 
 func (d *draft) machineAlarms() (alarms []string) {
