@@ -1,6 +1,5 @@
-// Package seating is the part of the monitor's leader that decides who executes. It
-// has one rule: a live seat is never evicted, only overtaken by a challenger that has
-// proved itself. A holder loses its seat otherwise only to a finding, or to a long silence.
+// Package seating is the part of the monitor's leader that decides who executes. A live seat is never evicted, only
+// overtaken by a challenger that has proved itself. A holder loses its seat otherwise only to a finding, or to a long silence.
 //
 // These hold after every entry:
 //
