@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -78,6 +79,27 @@ func TestOnlyRunsThatCoverTheTreeMakeItClean(t *testing.T) {
 	}
 }
 
+func TestAFileThatMovesPastTheRunsOfPartsLeavesTheTreePartlyRead(t *testing.T) {
+	for steps, want := range map[string]health.Condition{
+		"verify /maps; mv /deeds /maps/deeds":                                                                     health.Partial,
+		"verify /maps; mv /deeds/one /maps/two; verify /deeds":                                                    health.Partial,
+		"mkdir /maps/a; verify /maps; mv /deeds/one /maps/a/two; verify /deeds":                                   health.Partial,
+		"verify /maps; ln /deeds/one /maps/two; rm /deeds/one; verify /deeds":                                     health.Partial,
+		"verify /maps/one; mkdir /new; mv /deeds/one /new/one; verify /maps; mv /new /maps/new; verify /deeds":    health.Partial,
+		"mkdir /a; verify /a; mkdir /new; mv /deeds/one /new/one; verify /maps; mv /new /maps/new; verify /deeds": health.Partial,
+		"verify /maps; mv /deeds/one /maps/two; verify /deeds; verify /maps":                                      health.Clean,
+		"verify /maps; mv /maps/one /deeds/two; verify /deeds":                                                    health.Clean,
+		"verify /maps; put one /maps/new; mv /maps/new /maps/newer; verify /deeds; mv /deeds/one /maps/two":       health.Clean,
+	} {
+		t.Run("", func(t *testing.T) {
+			t.Log(steps)
+			startWithDeeds(t)
+			runLines(t, strings.Split(steps, "; ")...)
+			expectJudgement(t, want, "")
+		})
+	}
+}
+
 func TestAVerifiedPathThatIsGoneRaisesAnAlarm(t *testing.T) {
 	for _, line := range []string{"verify /deeds", "verify /deeds --every 1h"} {
 		t.Run(line, func(t *testing.T) {
@@ -110,6 +132,30 @@ func TestACopyAtTheStoresPathEndsNoAlarmUntilItIsSet(t *testing.T) {
 	failLine(t, "verify")
 	must(0, os.Rename("store", "true"))
 	must(0, os.Rename("copy", "store"))
+	runLines(t, "verify")
+	expectJudgement(t, health.Damaged, "damaged or missing: 1")
+	must(0, blob.Assign(t.Context(), c, "store", blob.RequireContents))
+	runLines(t, "verify")
+	expectJudgement(t, health.Clean, "")
+}
+
+// Hard links give the snapshot the marker's inode, as a snapshot of the whole disk has.
+func TestASnapshotAtTheStoresPathEndsNoAlarmUntilItIsSet(t *testing.T) {
+	_, c := startWithDeeds(t)
+	stored := filepath.Join("store", must(c.Stat(t.Context(), "/deeds/one")).Locator)
+	must(0, os.Rename(stored, "away"))
+	failLine(t, "verify")
+	must(0, os.Rename("away", stored))
+	runLines(t, "verify")
+	must(0, exec.Command("cp", "-al", "store", "snapshot").Run())
+	must(0, os.Remove(stored))
+	failLine(t, "verify")
+	failLine(t, "verify")
+	if left := must(filepath.Glob("store/*/cells/witness-*")); len(left) != 2 {
+		t.Errorf("three findings have left %v", left)
+	}
+	must(0, os.Rename("store", "true"))
+	must(0, os.Rename("snapshot", "store"))
 	runLines(t, "verify")
 	expectJudgement(t, health.Damaged, "damaged or missing: 1")
 	must(0, blob.Assign(t.Context(), c, "store", blob.RequireContents))

@@ -89,12 +89,12 @@ type Manager struct {
 	// machines counts those that have been started. The store takes only what the running one has
 	// itself made, since a variant may keep tables that its store and its machine share.
 	machines machineNumber
-	// budget is for the checkpoints and ranges that come from the distant executors.
-	budget  bulk.Budget
-	distant []string
-	fetcher fetcher
-	server  server
-	resync  *resync
+	// budget is for the checkpoints and ranges that come from the distant executors, unless both ends are unprobed.
+	budget            bulk.Budget
+	distant, unprobed []string
+	fetcher           fetcher
+	server            server
+	resync            *resync
 	// stranded is set while the store waits for its warden to set it aside.
 	stranded bool
 	// offChain is set from the refusal of a certificate until a checkpoint is next applied. The folder keeps it in standingFile.
@@ -126,7 +126,8 @@ func New(env node.Env, cell *node.Cell, open func() (variant.Store, error)) *Man
 		self: node.Member{ID: env.Self().ID, Variant: env.Self().Variant},
 		env:  env, open: open, storing: env.NewWorker("store"), logging: env.NewWorker("log"),
 		certificates: map[uint64]*wire.Certificate{}, held: map[uint64]*held{},
-		fetcher: newFetcher(), server: newServer(), turn: turnOf(env.Self().ID, cell), distant: distantIn(cell, env.Self().ID),
+		fetcher: newFetcher(), server: newServer(), turn: turnOf(env.Self().ID, cell),
+		distant: distantIn(cell, env.Self().ID), unprobed: bulk.Unprobed(cell),
 	}
 	mgr.rangeBytes = cmp.Or(cell.RangeBytes, usualRangeBytes)
 	mgr.partBytes = mgr.rangeBytes / partsPerRange
@@ -302,6 +303,9 @@ func (mgr *Manager) Link(peer *node.Peer, up bool) {
 func (mgr *Manager) Tick() {
 	mgr.ticks++
 	mgr.budget.Tick(mgr.view.GetCrowded())
+	if mgr.resync != nil {
+		mgr.resync.meter.miss(mgr.env.Missed())
+	}
 	mgr.server.tick()
 	mgr.tickParts()
 	mgr.refuseRangesIfHeld()
@@ -311,6 +315,7 @@ func (mgr *Manager) Tick() {
 	}
 	mgr.readOlder()
 	mgr.tickWindows()
+	mgr.serveRanges()
 	if mgr.ticks%node.Tenth == 0 {
 		mgr.forget()
 		mgr.considerResync()
@@ -367,13 +372,14 @@ func (mgr *Manager) logNext() bool {
 
 func (mgr *Manager) apply(c *wire.Certificate, changes record.Batch) {
 	mgr.queued = c.Number
-	missing := mgr.resync.missing()
+	mgr.resync.pass(c.Number, changes)
+	changes = without(changes, mgr.resync.missing())
 	audit := c.Audit != nil && mgr.whole() && c.Number > mgr.auditAfter && (mgr.executing || c.Number+staleAudit > mgr.view.GetCertified())
 	leastMark := mgr.leastMarkAt(c.Number)
 	var oldest uint64
 	var digest *wire.Statement
 	mgr.onStore(func() (err error) {
-		if err = mgr.applyToStore(c, without(changes, missing)); err == nil && audit {
+		if err = mgr.applyToStore(c, changes); err == nil && audit {
 			digest, err = mgr.audit(c)
 		}
 		oldest, _ = mgr.store.Marks()
