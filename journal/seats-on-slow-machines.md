@@ -15,6 +15,8 @@ In a full cell on shared hosts, a seat that could do three quarters of the load 
 | A monitor's missed ticks confirm its warden's lateness, and a machine that lags now ranks after one that did. | The worst seed: 32,700 became 5,100. |
 | A machine on which another seat keeps up is not suspected. | With a lagging liar beside a slow machine: 9.6 s without three votes became 3.1. |
 | A starved cell races a trailing holder on another machine at once, for 1.5 s. | With two seats a little too slow, the second moved 2 s after the first. It was never behind. |
+| Two lagging seats on one machine show that it is slow, in a starved cell. | With the final brake and each machine at a third or a seventh in turn: no refusal in 10 runs. With only the race in its place, 9 had up to 44,000. |
+| No rival comes from a machine that was too slow and has just been tried again. | With a lagging liar beside a slow machine, and a newer brake as well: 7.5 s without three votes became 4.7. |
 | An overtaken holder keeps its process unless something that it owes stands still. | Not measured. It used to be killed for any late digest or reply. |
 
 Gone are the rules that called a machine slow by the variants of its ejections, the moves away from such a machine, the rule for holders that reopen, and the sign of two laggards for load control.
@@ -41,7 +43,8 @@ Such a machine loses its seat by lagging, and stays without one by failing its t
 
 ## What remains
 
-- **LIM4a.** Two slow seats hold the cell to their pace until one has moved. With the leader on the same machine that takes 1.3 s or more, and 3,000 to 23,000 requests of 7,000 a second were refused. With two machines that were a little too slow it was up to 13,000.
+- **LIM4a.** Two slow seats hold the cell to their pace until one has moved. At a fiftieth of the speed, with the leader there too, up to 23,000 requests of 7,000 a second were refused, and 465 ended as unknown. With two machines that were a little too slow, up to 9,000 were refused.
+  A liar that lags beside an unmeasured slow machine can also pass for a second slow seat, if its first challenger is there. That cost 7,700 refusals in one run of fifteen.
 - **F2g.** To spare a holder for as long as it gains in a starved cell would shelter a liar for over 5 s, so that was not done.
 - **J87 and J88** are [as they were](bugs/J80-slow-or-lying.md). A challenger that is 2% too slow loses 30 ms in its trial, which no margin can tell from noise.
 - A race is counted among the rotations, as before, since its loser was never late.
