@@ -36,4 +36,6 @@ One run each, on eight cores of a busy machine, at 20,000 a second unless stated
 | shares one core with eight | moved once | none |
 | is well, and the cell is offered 120,000 and answers 41% | stayed | the overload |
 
+On one machine with about seven runnable threads to a core, the lead moved by chance in about a quarter of 30 tests on real processes, since a leader loses more there than its followers do. None of them failed.
+
 **Costs.** A monitor that has recovered is passed over for 15 s. A leader that misses under a quarter of its ticks stays. An executor's turn in a monitor's loop ends after 0.5 ms, so its messages cost no tick there. One that could starve the whole process would move the lead, as often as the holding allows.
