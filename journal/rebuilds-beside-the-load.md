@@ -41,10 +41,12 @@ A request beyond the share waits for the next one. To refuse it would have given
 
 | Seconds for 12 million files in `lsm`, by the clock, alternately | Before | After |
 |---|---|---|
-| No fault | 27.4, 25.5, 21.5 | 19.9, 17.5 |
-| A standby stopped for two thirds of every 0.1 s | 27.6, 25.3, 26.1 | 18.5 |
-| A follower stopped likewise | 40.6, 40.3, 34.9 | 18.9 |
+| No fault | 27.4, 25.5, 21.5 | 19.9, 17.5, 21.2 |
+| A standby stopped for two thirds of every 0.1 s | 27.6, 25.3, 26.1 | not timed, 18.5, 25.1 |
+| A follower stopped likewise | 40.6, 40.3, 34.9 | not timed, 18.9, 21.5 |
+| No fault, 1.2 million files, three in a row | 7.0, 14.0, 7.0 | 5.4, 5.6, 5.0 |
 
+Meanwhile a write took 30 ms before and 28 after, with a p99 of 73 and 67, in the median second. Nothing was refused.
 The six cores were full, and the machine was crowded with other work. So these show the stalls that are gone, and not the pace on a machine of its own.
 
 ## Tried, and not kept
