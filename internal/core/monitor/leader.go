@@ -46,6 +46,7 @@ type leader struct {
 	orders  []unanswered
 	judge   *judge.Judge
 	gate    *flow.Gate
+	brakes  brakeTally
 	gauge   *bulk.Gauge
 	check   *logcheck.Check
 	dating  dating
@@ -74,13 +75,16 @@ type leader struct {
 	inFlight   []proposal
 	proposedAt node.Ticks
 	// closedAt is the same moment on the monotonic clock.
-	closedAt time.Duration
+	closedAt   time.Duration
+	roundTimes roundTimes
 	// lastFull says that the latest round had no room for more.
 	lastFull bool
 	// flushIn is what was left, at the last flush, of the first gap for which requests wait, or 0.
 	flushIn time.Duration
 	// The last round was committed at committedAt, commitTook after its proposal.
 	committedAt, commitTook node.Ticks
+	lull                    lull
+	punctuality             punctuality
 	// wait is how long rounds have lately taken from their proposal to a majority.
 	wait time.Duration
 	// roundDue asks for a round, even an empty one.

@@ -251,6 +251,7 @@ func (m *Monitor) Receive(from *node.Peer, message *wire.Message) {
 		m.fitness.Echoed(from.ID, body.Echo)
 	case *wire.Message_Processes:
 		m.census.Watch(body.Processes)
+		m.census.Time(from.ID, body.Processes, m.env.Now())
 		m.onlookers[from.ID] = len(body.Processes.Processes) == 0
 		m.answerWarden(from.ID, body.Processes)
 	case *wire.Message_Status:
@@ -321,12 +322,15 @@ func (m *Monitor) Link(peer *node.Peer, up bool) {
 		m.replica.meet(peer) // before anything is sent to it
 		m.joiner.relinked(peer.ID)
 	}
+	m.fitness.Relinked(peer.ID)
 	m.census.Link(peer, up)
 	switch {
 	case peer.Kind == node.Warden && !slices.Contains(m.wardens, peer.ID):
 		m.wardens = append(m.wardens, peer.ID)
 	case peer.Kind == node.Monitor && !up:
 		m.replica.lost(m.idOf(peer.ID))
+	case peer.Kind == node.Gateway && !up:
+		m.doors.expectCrowd()
 	}
 	if m.leader != nil {
 		m.leader.link(peer, up)

@@ -11,9 +11,6 @@ import (
 func (d *draft) saferSeating() []*wire.Seat {
 	holders := slices.Clone(d.places[:wire.SeatCount])
 	best := d.safestSeating(holders, 0, false)
-	if d.now < d.orders.raceAt {
-		return best // the variant in reserve may just have lost a race
-	}
 	other := d.safestSeating(holders, 0, true)
 	if d.totalExposure(other) < d.totalExposure(best) {
 		return other
@@ -23,17 +20,10 @@ func (d *draft) saferSeating() []*wire.Seat {
 
 // isFitReserve reports whether a variant has no lie on record, and no recent trouble in a seat that was its own doing.
 func (d *draft) isFitReserve(variant string) bool {
-	var troubles []*wire.Ejection
-	for _, e := range slices.Backward(d.state.Ejections) {
-		switch {
-		case e.Variant != variant:
-		case e.IsForALie() && e.Serial > d.state.Pardoned:
-			return false
-		case e.WasSeated && !e.MachineAway && !d.hasMoved(e) && d.ageOf(e) < machineMemory:
-			troubles = append(troubles, e)
-		}
+	lied := func(e *wire.Ejection) bool {
+		return e.Variant == variant && e.IsForALie() && e.Serial > d.state.Pardoned
 	}
-	return len(troubles) == 0 || !d.stillCount(troubles)
+	return !slices.ContainsFunc(d.state.Ejections, lied) && !avoided(d.recent(func(e *wire.Ejection) bool { return e.Variant == variant }))
 }
 
 // safestSeating tries every current copy in each seat from the i-th on, since
@@ -52,7 +42,7 @@ func (d *draft) safestSeating(seats []*wire.Seat, i int, withReserve bool) []*wi
 		}
 		other := slices.Clone(seats)
 		other[i] = d.candidate(member.ID, i)
-		if other[i] == nil || d.keepsBeingLate(member) {
+		if other[i] == nil || !d.seemsSound(member.ID) {
 			continue
 		}
 		other = d.safestSeating(other, i+1, withReserve)
@@ -64,16 +54,13 @@ func (d *draft) safestSeating(seats []*wire.Seat, i int, withReserve bool) []*wi
 }
 
 func (d *draft) cost(seats []*wire.Seat) []int {
-	slow, changes := 0, 0
+	changes := 0
 	for i, seat := range seats {
-		if d.onSlowMachine(seat.Executor) {
-			slow++
-		}
 		if seat != d.state.Seats[i] {
 			changes++
 		}
 	}
-	return []int{slow, d.totalExposure(seats), changes}
+	return []int{d.totalExposure(seats), changes}
 }
 
 func (d *draft) totalExposure(seats []*wire.Seat) (exposure int) {
@@ -82,6 +69,9 @@ func (d *draft) totalExposure(seats []*wire.Seat) (exposure int) {
 	}
 	return exposure
 }
+
+// everySeat is the least exposure of an executor that would put all three on one machine.
+const everySeat = 2 * wire.SeatCount
 
 // exposure counts the other seats that one failure could take along with an
 // executor in seat i. One on its machine outweighs all in its site.
