@@ -179,7 +179,7 @@ A challenger was named twice. One took over only when the holder was killed, and
 ### What stands in the way
 
 - **The waits.** A write makes seven hops, and on these machines each takes 4.5 ms, and 25 in the slowest 1%. So 50 ms at the p99 needs machines with their own cores and a real network, which we have not had.
-- **One slow seat slows the cell, and a cold standby cannot relieve it.** A standby should keep its store warm, and a challenger that is healthy should be tried before the cell refuses. That is the next thing to build.
+- **One slow seat slows the cell, and a cold standby cannot relieve it.** A standby should keep its store warm, and a challenger that is healthy should be tried before the cell refuses. [One cell again](#one-cell-again) has what came of that.
 
 ## One cell again
 
@@ -237,3 +237,64 @@ No challenger was named for 38 s, while four standbys were idle on quiet machine
 | `btree` | 35% | 17% | 16% | 11% | Fetching for plans is 23%, and a third of that is system calls for cached pages. |
 | `isam` | 30% | 20% | 20% | 7% | Its look-ahead is 13%, most of it waiting for memory. Nothing stands out. |
 | `pagelog` | 21% | 21% | 14% | 21% | Its store's upkeep, and 12 GB of memory beside the largest store. It should load on several threads too. |
+
+### The second of these runs
+
+**With the changes for slow machines, the cell refused nothing at the rated load and ejected no healthy executor, on noisier machines. A typical read took 16 ms and a write 22, where the aims are 10 and 18.**
+No answer was wrong in 84 million, and the three runs at that load were read back.
+
+The servers' code was that of 291d7f6d, but for one reply to `export`. The programme was [scripts/one-cell.json](../scripts/one-cell.json), and its first run was also played with [a standing challenger](a-standing-challenger.md), on the same stores.
+The machines were as before, for 23 minutes and 70 core-hours. Each run drew from 31 million of the files. The hosts withheld 5 to 18% from the mean machine of each job, and **63% from one gateway throughout**.
+That gateway's clock was also 0.12 s off, so `judge` gave no verdict. The ejections and their times below are from the monitors' logs.
+
+*Slowed* means that all of a machine's processes ran for 2 ms in each 6, for 25 s. That leaves its tunnel and its disk as fast as they were.
+
+| Phase | It took | The limit | Half; 90%; the last | The mean machine until then, in % of its cores | Why the last were last |
+|---|---|---|---|---|---|
+| Sowing nine stores | 246 s | 26 s | 162; 246; 246 s | Ours 18, sending 2, disk 1, withheld 7, idle 73 | `lsm` loads on one thread, and the last copy lost a core to its host. |
+| `leases`: a pause, two kills, the leader's kill, a seat's machine slowed and then the leader's | A read 15.9 ms and a write 21.6; 138 and 146 at the p99. **None refused or unknown.** | 8 and 11 ms, counted as before | | A seat: ours 31, sending 7, disk 1, withheld 13, idle 46. The leader: 22, 17, 1, 5, 53. A gateway: 18, 25, 0, 14, 43. | Most likely the slow gateway. It kept 5% of the writes, which waited 52 ms in it against 19 elsewhere, and its round trips took 22 ms, or 132 at the p99. |
+| The same, with a standing challenger | 18.3 and 25 ms; 151 and 160. None refused or unknown. | The same | | Each of four that execute: 30, 7, 1, 9, 51. The leader: 22, 17, 1, 7, 52. | The same, and a generator that lost up to 65% of its cores. |
+| `ingest`: a rebuild, a seat's machine slowed, a lie | From seven generators, 17.5 and 22.8 ms; 160 and 170. None refused or unknown. | The same | | A seat: 39, 7, 1, 15, 36. The leader: 20, 16, 1, 5, 55. | A slower machine: the eighth generator lost 5 of its 8 cores and sent up to 1 s late. **It had 6,973 refusals and 12,768 unknown outcomes.** |
+| The rebuild of `lsm` in that run | 181 s, or 920,000 files a second | 26 s | | 18, 11, 2, 10, 59 | Its one loading worker was 86 to 89% busy, and 128 s were in the variant's `Load`. |
+
+| A typical request of `leases`, in ms: the first run; this one | A read | A write |
+|---|---|---|
+| From the client into a bundle, and its reply back: the rest of the whole | 7.5; 6.8 | 7.8; 7.5 |
+| Three hops inside the cell | 7.6; 6.7 | 7.4; 6.5 |
+| At the leader | 0.9; 0.4 | 2.1; 1.0 |
+| The commit | | 4.9; 3.1 |
+| In the second seat to answer | 1.3; 1.2 | 4.0; 2.6 |
+
+The machines differed, so only the stages that are not hops compare well. Those gained by shorter gaps between rounds, for which the leader sent 14,100 packets a second in place of 9,800. In calm seconds the whole took 13 and 17 ms.
+
+| Fault | Cold challengers | A standing challenger |
+|---|---|---|
+| A seat is killed | Its successor was seated after 116 and 168 ms | In the same round |
+| The leader is killed | Another led after 24 ms | 32 ms |
+| A seat's machine is slowed, on `leases` | That `btree` seat just kept pace, and stayed | It fell behind by degrees, and was overtaken after 9.8 s |
+| The same on `ingest` | A challenger was named after 0.8 s, and seated after 3.2 | Not run |
+| The leader's machine is slowed | It led for 16 s more. Median writes took 31 to 40 ms meanwhile. | It led throughout, and they took 33 to 64. |
+| A lie | The successor was seated 261 ms after the ejection. The liar's rebuild began within 2 s, and was at 98% after 210. | Not run |
+| A standby's cores; the leader's MB/s | 0.6; 101 | 2.4 for the one that executes; 119 |
+
+So the standing challenger saved a seventh of a second at a kill, for two cores and a sixth more of the leader's traffic. Stores stayed 96 to 100% cached, and a seat read 5 MB/s.
+
+**More load,** over 64 connections so that the gateways' tunnels would not fill first. The liar's rebuild went on beside it.
+
+| Offered, thousands a second | 160 | 200 | 240 | 280 | 320 |
+|---|---|---|---|---|---|
+| Answered | 160 | 200 | 238 | 228 | 189 |
+| The median read; write, ms | 11 to 18; 16 to 27 | 13; 19 | 15 to 48; 22 to 71 | | |
+| Cores withheld from the mean seat | | 0.2 | 0.5 | 0.8 | 1.6 |
+
+**What gave way was the `lsm` seat,** which took 4.4 cores and lost 1.2 to its host, while the others took 3.2 and 3.6. Above its rating the cell waits for its slowest seat, and its log named that rule and that seat.
+It refused 2.7 million requests, left 5 unknown, and ejected nobody. It answered less at the highest step, and we cannot say how much of that was the hosts'.
+
+### What stands in the way now
+
+- **The network, for the typical wait.** Of a read's 16 ms, 1.6 are spent at the leader and in the seat. The rest is five hops and the gathering of a bundle, and the kernels' own round trips account for 8.
+  A hop takes about twice the kernels' own, since a message is larger than a probe and wakes a process. So 10 ms needs a real network, or a read with fewer hops.
+- **A slow gateway, for the tail.** Clients leave a gateway only when a call is overdue and another wins a race by far, so one at a third of its speed kept over a third of its clients.
+- **A leader that stops for less than a tick** misses none, so it is slow to give way. That doubled the waits, and refused nothing.
+- **One loading thread, for a rebuild.** A million files a second needs a variant that loads ranges side by side.
+- **Not shown:** all twelve cells on this code, a run of more than 190 s, all files in use at once, or a slow disk or link at this size. Each case ran once.

@@ -20,7 +20,7 @@ Part of that fall in reads would have come anyway, as the seats fetched the file
 **The change.** The store is read again every 45 s, which fetches what was lost and marks the rest as used. That took 2.4% of a seat's processor time, and about a tenth of a core on a standby.
 
 - A later pass goes on only while memory is free. A store that does not fit is left to the kernel, since a scan would push out the pages that are in use.
-- *Free* was an eighth of the machine in this run. A `pagelog` seat, with a store of 18 GB beside a process of 12, then stayed at 87 to 91% with 3 GB unused. It is now a thirty-second.
+- *Free* was an eighth of the machine in this run. A `pagelog` seat, with a store of 18 GB beside a process of 12, then stayed at 87 to 91% with 3 GB unused. With a thirty-second, the next run's stores all stayed at 96 to 100%, though they were a little smaller.
 - A pass rests 1 ms after each piece for every executor of the machine, so nine on one machine cost no more than one.
 - It lets go of a file that the store has deleted, whose space would otherwise stay taken.
 
