@@ -253,7 +253,7 @@ That gateway's clock was also 0.12 s off, so `judge` gave no verdict. The ejecti
 |---|---|---|---|---|---|
 | Sowing nine stores | 246 s | 26 s | 162; 246; 246 s | Ours 18, sending 2, disk 1, withheld 7, idle 73 | `lsm` loads on one thread, and the last copy lost a core to its host. |
 | `leases`: a pause, two kills, the leader's kill, a seat's machine slowed and then the leader's | A read 15.9 ms and a write 21.6; 138 and 146 at the p99. **None refused or unknown.** | 8 and 11 ms, counted as before | | A seat: ours 31, sending 7, disk 1, withheld 13, idle 46. The leader: 22, 17, 1, 5, 53. A gateway: 18, 25, 0, 14, 43. | Most likely the slow gateway. It kept 5% of the writes, which waited 52 ms in it against 19 elsewhere, and its round trips took 22 ms, or 132 at the p99. |
-| The same, with a standing challenger | 18.3 and 25 ms; 151 and 160. None refused or unknown. | The same | | Each of four that execute: 30, 7, 1, 9, 51. The leader: 22, 17, 1, 7, 52. | The same, and a generator that lost up to 65% of its cores. |
+| The same, with a standing challenger | 18.3 and 24.6 ms; 151 and 158. None refused or unknown. | The same | | Each of four that execute: 30, 7, 1, 9, 51. The leader: 22, 17, 1, 7, 52. | The same, and a generator that lost up to 65% of its cores. |
 | `ingest`: a rebuild, a seat's machine slowed, a lie | From seven generators, 17.5 and 22.8 ms; 160 and 170. None refused or unknown. | The same | | A seat: 39, 7, 1, 15, 36. The leader: 20, 16, 1, 5, 55. | A slower machine: the eighth generator lost 5 of its 8 cores and sent up to 1 s late. **It had 6,973 refusals and 12,768 unknown outcomes.** |
 | The rebuild of `lsm` in that run | 181 s, or 920,000 files a second | 26 s | | 18, 11, 2, 10, 59 | Its one loading worker was 86 to 89% busy, and 128 s were in the variant's `Load`. |
 
@@ -277,7 +277,7 @@ The machines differed, so only the stages that are not hops compare well. Those 
 | A lie | The successor was seated 261 ms after the ejection. The liar's rebuild began within 2 s, and was at 98% after 210. | Not run |
 | A standby's cores; the leader's MB/s | 0.6; 101 | 2.4 for the one that executes; 119 |
 
-So the standing challenger saved a seventh of a second at a kill, for two cores and a sixth more of the leader's traffic. Stores stayed 96 to 100% cached, and a seat read 5 MB/s.
+So the standing challenger saved a seventh of a second at a kill, for two cores and a sixth more of the leader's traffic. Except just after a restart, stores stayed 96 to 100% cached, and a seat read 5 MB/s.
 
 **More load,** over 64 connections so that the gateways' tunnels would not fill first. The liar's rebuild went on beside it.
 
