@@ -76,7 +76,6 @@ type Queue[Call any] struct {
 	Company
 	// budget is nil before the first view.
 	budget *wire.Budget
-	term   uint64
 	// part is the weight that may be in flight, and includes stretch.
 	part, stretch float64
 
@@ -116,6 +115,9 @@ type Account struct {
 // IsModest reports whether the name's turns are enough for what it asks. The leader cannot tell, and refuses
 // whatever has waited there too long. So such a name's calls are sent once more, into the room that the others' have left.
 func (a *Account) IsModest() bool { return a.gateway.now >= a.shedsUntil }
+
+// IsLight reports whether the name has little in flight, so that its second tries may go first without keeping another's out.
+func (a *Account) IsLight() bool { return a.weight <= max(a.gateway.weight/4, firstWindow) }
 
 // Sent counts a call.
 func (a *Account) Sent(weight meta.Weight, urgent bool) {
@@ -283,7 +285,7 @@ func (q *Queue[Call]) isOverPace(n *Name[Call], credit float64) bool {
 	return q.binds(&n.Pace) && !q.isWithinPace(n, n.next().first().Urgent, credit)
 }
 
-// offer tells the leader of a call that it has not seen, or with -1 that it is about to see one of those.
+// offer tells the leader of a call that it has not seen, or with -1 that it is about to see one of those. Only a leader of 0.7.0 goes by that.
 func (q *Queue[Call]) offer(cost Cost, calls int64) *wire.Demand {
 	demand := q.news()
 	demand.Calls += calls
@@ -467,10 +469,6 @@ func (q *Queue[Call]) expire(n *Name[Call], calls *fifo[waiting[Call]]) {
 // See takes the budget from a view.
 func (q *Queue[Call]) See(view *wire.View, self string) {
 	q.see(view, self, q.now)
-	if view.Term != q.term && q.budget.GetBorrowedTicks() > 0 {
-		q.news().BorrowedTicks = q.budget.BorrowedTicks
-	}
-	q.term = view.Term
 	switch {
 	case view.Budget == nil:
 		q.part = math.Inf(1)

@@ -46,6 +46,7 @@ type leader struct {
 	orders  []unanswered
 	judge   *judge.Judge
 	gate    *flow.Gate
+	brakes  brakeTally
 	gauge   *bulk.Gauge
 	check   *logcheck.Check
 	dating  dating
@@ -82,6 +83,8 @@ type leader struct {
 	flushIn time.Duration
 	// The last round was committed at committedAt, commitTook after its proposal.
 	committedAt, commitTook node.Ticks
+	lull                    lull
+	punctuality             punctuality
 	// wait is how long rounds have lately taken from their proposal to a majority.
 	wait time.Duration
 	// roundDue asks for a round, even an empty one.

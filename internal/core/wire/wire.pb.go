@@ -1335,6 +1335,8 @@ type Bundle struct {
 	// The bundle's weight against the rated load, in operations.
 	Cost  uint32 `protobuf:"varint,8,opt,name=cost,proto3" json:"cost,omitempty"`
 	Count uint32 `protobuf:"varint,9,opt,name=count,proto3" json:"count,omitempty"`
+	// It holds the second tries of names that ask for little, and goes first. The leader clears this when it orders the bundle.
+	Light bool `protobuf:"varint,10,opt,name=light,proto3" json:"light,omitempty"`
 	// The highest charge of a name with a request in it (package admission). Only the leader reads it.
 	Charge        uint32 `protobuf:"varint,180,opt,name=charge,proto3" json:"charge,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1432,6 +1434,13 @@ func (x *Bundle) GetCount() uint32 {
 		return x.Count
 	}
 	return 0
+}
+
+func (x *Bundle) GetLight() bool {
+	if x != nil {
+		return x.Light
+	}
+	return false
 }
 
 func (x *Bundle) GetCharge() uint32 {
@@ -1636,10 +1645,8 @@ type Demand struct {
 	Hurt bool `protobuf:"varint,4,opt,name=hurt,proto3" json:"hurt,omitempty"`
 	// A name that asked for little has had a renewal or a keepalive refused.
 	RefusesRenewals bool `protobuf:"varint,5,opt,name=refuses_renewals,json=refusesRenewals,proto3" json:"refuses_renewals,omitempty"`
-	// As in the last budget of the leader before this one.
-	BorrowedTicks uint32 `protobuf:"varint,6,opt,name=borrowed_ticks,json=borrowedTicks,proto3" json:"borrowed_ticks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Demand) Reset() {
@@ -1707,13 +1714,6 @@ func (x *Demand) GetRefusesRenewals() bool {
 	return false
 }
 
-func (x *Demand) GetBorrowedTicks() uint32 {
-	if x != nil {
-		return x.BorrowedTicks
-	}
-	return 0
-}
-
 // Budget is what the gateways may have in flight together (package flow).
 type Budget struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1725,10 +1725,13 @@ type Budget struct {
 	Full bool `protobuf:"varint,3,opt,name=full,proto3" json:"full,omitempty"`
 	// How long a commit has lately taken.
 	CommitMs uint32 `protobuf:"varint,4,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
-	// How much of the loan is used, on which an executor that trails can hold the cell below its rating.
-	BorrowedTicks uint32 `protobuf:"varint,5,opt,name=borrowed_ticks,json=borrowedTicks,proto3" json:"borrowed_ticks,omitempty"`
 	// How much of the cell's capacity is in use.
-	UsedPercent   uint32 `protobuf:"varint,6,opt,name=used_percent,json=usedPercent,proto3" json:"used_percent,omitempty"`
+	UsedPercent uint32 `protobuf:"varint,6,opt,name=used_percent,json=usedPercent,proto3" json:"used_percent,omitempty"`
+	// The rule that has lately held work back, if any has (flow.Rule), and the node for which it did.
+	Brake     string `protobuf:"bytes,7,opt,name=brake,proto3" json:"brake,omitempty"`
+	BrakeNode string `protobuf:"bytes,8,opt,name=brake_node,json=brakeNode,proto3" json:"brake_node,omitempty"`
+	// How long the seats have lately taken to answer for reasons other than their work.
+	DelayMs       uint32 `protobuf:"varint,9,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1791,16 +1794,30 @@ func (x *Budget) GetCommitMs() uint32 {
 	return 0
 }
 
-func (x *Budget) GetBorrowedTicks() uint32 {
+func (x *Budget) GetUsedPercent() uint32 {
 	if x != nil {
-		return x.BorrowedTicks
+		return x.UsedPercent
 	}
 	return 0
 }
 
-func (x *Budget) GetUsedPercent() uint32 {
+func (x *Budget) GetBrake() string {
 	if x != nil {
-		return x.UsedPercent
+		return x.Brake
+	}
+	return ""
+}
+
+func (x *Budget) GetBrakeNode() string {
+	if x != nil {
+		return x.BrakeNode
+	}
+	return ""
+}
+
+func (x *Budget) GetDelayMs() uint32 {
+	if x != nil {
+		return x.DelayMs
 	}
 	return 0
 }
@@ -6932,7 +6949,9 @@ type Echo struct {
 	// As in the Ping.
 	SentAt int64 `protobuf:"varint,1,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
 	// The gateway is about to end, and takes no more requests.
-	Closed        bool `protobuf:"varint,2,opt,name=closed,proto3" json:"closed,omitempty"`
+	Closed bool `protobuf:"varint,2,opt,name=closed,proto3" json:"closed,omitempty"`
+	// Many clients wait for their handshakes with the gateway. 0.7.0 does not say.
+	Queueing      bool `protobuf:"varint,3,opt,name=queueing,proto3" json:"queueing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6981,6 +7000,13 @@ func (x *Echo) GetClosed() bool {
 	return false
 }
 
+func (x *Echo) GetQueueing() bool {
+	if x != nil {
+		return x.Queueing
+	}
+	return false
+}
+
 // Fitness is what a monitor knows of how well it could lead.
 type Fitness struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -6993,7 +7019,11 @@ type Fitness struct {
 	// It has a vote, and no leader that commits.
 	Unserved bool `protobuf:"varint,4,opt,name=unserved,proto3" json:"unserved,omitempty"`
 	// Only from a leader.
-	Headway       *Headway `protobuf:"bytes,5,opt,name=headway,proto3" json:"headway,omitempty"`
+	Headway *Headway `protobuf:"bytes,5,opt,name=headway,proto3" json:"headway,omitempty"`
+	// In ticks: what it has lately missed and waited for its peers, or would as the leader. 0.7.0 does not say.
+	Slowness int64 `protobuf:"varint,6,opt,name=slowness,proto3" json:"slowness,omitempty"`
+	// In ticks: the longest stall or silence that it has lately seen end by itself. 0.7.0 does not say.
+	Delay         int64 `protobuf:"varint,7,opt,name=delay,proto3" json:"delay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7061,6 +7091,20 @@ func (x *Fitness) GetHeadway() *Headway {
 		return x.Headway
 	}
 	return nil
+}
+
+func (x *Fitness) GetSlowness() int64 {
+	if x != nil {
+		return x.Slowness
+	}
+	return 0
+}
+
+func (x *Fitness) GetDelay() int64 {
+	if x != nil {
+		return x.Delay
+	}
+	return 0
 }
 
 // Headway is how far a leader has got. Its followers judge it by that.
@@ -9212,7 +9256,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x11recovered_through\x18\x03 \x01(\x04R\x10recoveredThrough\"`\n" +
 	"\bFounding\x12\x1b\n" +
 	"\tbegins_at\x18\x01 \x01(\x04R\bbeginsAt\x127\n" +
-	"\bfounders\x18\x02 \x01(\v2\x1b.ledgerline.wire.MembershipR\bfounders\"\xe7\x01\n" +
+	"\bfounders\x18\x02 \x01(\v2\x1b.ledgerline.wire.MembershipR\bfounders\"\xfd\x01\n" +
 	"\x06Bundle\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
@@ -9222,7 +9266,9 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x06urgent\x18\x06 \x01(\bR\x06urgent\x12\x14\n" +
 	"\x05relay\x18\a \x01(\bR\x05relay\x12\x12\n" +
 	"\x04cost\x18\b \x01(\rR\x04cost\x12\x14\n" +
-	"\x05count\x18\t \x01(\rR\x05count\x12\x17\n" +
+	"\x05count\x18\t \x01(\rR\x05count\x12\x14\n" +
+	"\x05light\x18\n" +
+	" \x01(\bR\x05light\x12\x17\n" +
 	"\x06charge\x18\xb4\x01 \x01(\rR\x06charge\"\xae\x03\n" +
 	"\n" +
 	"Submission\x121\n" +
@@ -9243,21 +9289,23 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x06bundle\x18\x01 \x01(\x04R\x06bundle\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1f\n" +
 	"\vafter_round\x18\x03 \x01(\x04R\n" +
-	"afterRound\"\xb6\x01\n" +
+	"afterRound\"\x95\x01\n" +
 	"\x06Demand\x12\x14\n" +
 	"\x05calls\x18\x01 \x01(\x12R\x05calls\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x12R\x06weight\x12\x18\n" +
 	"\apressed\x18\x03 \x01(\bR\apressed\x12\x12\n" +
 	"\x04hurt\x18\x04 \x01(\bR\x04hurt\x12)\n" +
-	"\x10refuses_renewals\x18\x05 \x01(\bR\x0frefusesRenewals\x12%\n" +
-	"\x0eborrowed_ticks\x18\x06 \x01(\rR\rborrowedTicks\"\xb5\x01\n" +
+	"\x10refuses_renewals\x18\x05 \x01(\bR\x0frefusesRenewalsJ\x04\b\x06\x10\a\"\xe4\x01\n" +
 	"\x06Budget\x12\x16\n" +
 	"\x06window\x18\x01 \x01(\rR\x06window\x12\x18\n" +
 	"\apressed\x18\x02 \x01(\rR\apressed\x12\x12\n" +
 	"\x04full\x18\x03 \x01(\bR\x04full\x12\x1b\n" +
-	"\tcommit_ms\x18\x04 \x01(\rR\bcommitMs\x12%\n" +
-	"\x0eborrowed_ticks\x18\x05 \x01(\rR\rborrowedTicks\x12!\n" +
-	"\fused_percent\x18\x06 \x01(\rR\vusedPercent\"9\n" +
+	"\tcommit_ms\x18\x04 \x01(\rR\bcommitMs\x12!\n" +
+	"\fused_percent\x18\x06 \x01(\rR\vusedPercent\x12\x14\n" +
+	"\x05brake\x18\a \x01(\tR\x05brake\x12\x1d\n" +
+	"\n" +
+	"brake_node\x18\b \x01(\tR\tbrakeNode\x12\x19\n" +
+	"\bdelay_ms\x18\t \x01(\rR\adelayMsJ\x04\b\x05\x10\x06\"9\n" +
 	"\aCallers\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\x06R\x05names\"B\n" +
@@ -9789,16 +9837,19 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x06gained\x18\xc8\x05 \x01(\x03R\x06gainedJ\x04\b\x04\x10\x05J\x06\b\x8f\x02\x10\x90\x02\"S\n" +
 	"\x04Ping\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x122\n" +
-	"\afitness\x18\x02 \x01(\v2\x18.ledgerline.wire.FitnessR\afitness\"7\n" +
+	"\afitness\x18\x02 \x01(\v2\x18.ledgerline.wire.FitnessR\afitness\"S\n" +
 	"\x04Echo\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x16\n" +
-	"\x06closed\x18\x02 \x01(\bR\x06closed\"\xac\x01\n" +
+	"\x06closed\x18\x02 \x01(\bR\x06closed\x12\x1a\n" +
+	"\bqueueing\x18\x03 \x01(\bR\bqueueing\"\xde\x01\n" +
 	"\aFitness\x12\x18\n" +
 	"\areaches\x18\x01 \x03(\tR\areaches\x12\x1b\n" +
 	"\tdisk_wait\x18\x02 \x01(\x03R\bdiskWait\x12\x1a\n" +
 	"\babstains\x18\x03 \x01(\bR\babstains\x12\x1a\n" +
 	"\bunserved\x18\x04 \x01(\bR\bunserved\x122\n" +
-	"\aheadway\x18\x05 \x01(\v2\x18.ledgerline.wire.HeadwayR\aheadway\"l\n" +
+	"\aheadway\x18\x05 \x01(\v2\x18.ledgerline.wire.HeadwayR\aheadway\x12\x1a\n" +
+	"\bslowness\x18\x06 \x01(\x03R\bslowness\x12\x14\n" +
+	"\x05delay\x18\a \x01(\x03R\x05delay\"l\n" +
 	"\aHeadway\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x18\n" +

@@ -45,12 +45,8 @@ func (c *cell) runAt(load uint32, ticks node.Ticks) {
 
 // runBraking stands in for load control, which lowers the load for a while when two variants lag.
 func (c *cell) runBraking(lowered uint32, ticks node.Ticks) {
-	var until node.Ticks
 	for range ticks {
-		if c.judge.TwoLag() {
-			until = c.now + 8*node.Second
-		}
-		braked := c.now < until
+		braked := c.judge.Overtaxed()
 		c.strain = judge.Strain{Waits: braked, Starved: braked}
 		if braked {
 			c.runAt(lowered, 1)

@@ -10,19 +10,24 @@ import (
 	"ledgerline/internal/core/wire"
 )
 
-// A machine is slow if holders of two variants have lately been late on it, or one has and its monitor or
-// warden is slow too. One variant alone shows nothing, since a liar may be late wherever it likes. Its executors
-// are then named last, and give their seats up. It all follows from the ejections, and so outlasts the leader.
+// A machine that is slow only under a seat's load looks sound once that seat has left. So it is avoided for a while
+// after a holder was too slow there. That follows from the ejections, and so outlasts the leader. It blames no machine,
+// since a liar may be slow wherever it likes: its standbys only come last among their equals, and no seat is moved there at leisure.
 
 const (
-	// machineMemory is how long an ejection counts against its machine.
-	machineMemory = 10 * time.Minute
-	// A slow machine is avoided for firstAvoidance after its last ejection. That doubles with each beyond the second, up to maxAvoidance.
+	// memory is how long an ejection counts.
+	memory = 10 * time.Minute
+	// firstAvoidance counts from the last of them, and doubles with each earlier one.
 	firstAvoidance = 30 * time.Second
-	maxAvoidance   = 8 * time.Minute
+	// heldUpTicks is the wait for a second vote from which clients are held up.
+	heldUpTicks = node.Tenth
 )
 
 func (d *draft) machineOf(id string) string { return d.judge.MachineOf(id) }
+
+func (d *draft) onSlowMachine(executor string) bool {
+	return d.judge.SlowMachine(d.machineOf(executor))
+}
 
 // lateness returns the ejection of a holder that is late or silent. That says nothing of a machine which is
 // off or cut off, so that not even its warden is heard, or which has started the executor anew.
@@ -33,17 +38,23 @@ func (d *draft) lateness(holder *wire.Seat, reason wire.Ejection_Reason, detail 
 	return e
 }
 
-// lateOn returns the ejections for lateness that count against a machine, the latest first.
-func (d *draft) lateOn(machine string) (late []*wire.Ejection) {
-	for _, e := range slices.Backward(append(slices.Clip(d.state.Ejections), d.entry.GetEjections()...)) {
-		if d.ageOf(e) >= machineMemory {
+// recent returns the ages of the holders' ejections of some sort that still count, the latest first.
+func (d *draft) recent(sort func(*wire.Ejection) bool) (ages []time.Duration) {
+	for _, e := range slices.Backward(d.state.Ejections) {
+		age := time.Duration(d.state.WallTime - e.WallTime)
+		if age >= memory {
 			break
 		}
-		if (e.Reason == wire.Ejection_LATE || e.Reason == wire.Ejection_SILENT) && !d.hasMoved(e) && !e.MachineAway && d.machineOf(e.Executor) == machine {
-			late = append(late, e)
+		if e.WasSeated && !e.MachineAway && sort(e) && !d.hasMoved(e) {
+			ages = append(ages, age)
 		}
 	}
-	return late
+	return ages
+}
+
+// avoided reports whether the avoidance that ejections of these ages earn has yet to end.
+func avoided(ages []time.Duration) bool {
+	return len(ages) > 0 && ages[0]>>(len(ages)-1) < firstAvoidance
 }
 
 // hasMoved reports whether an ejected executor has since been given another machine.
@@ -51,80 +62,74 @@ func (d *draft) hasMoved(e *wire.Ejection) bool {
 	return e.Incarnation/incarnation.Generation != d.census.Of(e.Executor).Process.GetIncarnation()/incarnation.Generation
 }
 
-func (d *draft) ageOf(e *wire.Ejection) time.Duration {
-	if e.Serial == 0 {
-		return 0 // it is in this entry
-	}
-	return time.Duration(d.state.WallTime - e.WallTime)
+// tooSlowOn is recent for the holders that were overtaken on a machine while they still worked.
+func (d *draft) tooSlowOn(machine string) []time.Duration {
+	return d.recent(func(e *wire.Ejection) bool {
+		return e.Reason == wire.Ejection_LATE && e.Instance == 0 && d.machineOf(e.Executor) == machine
+	})
 }
 
-// stillCount reports whether the avoidance that some ejections earn, the latest first, has yet to end.
-func (d *draft) stillCount(late []*wire.Ejection) bool {
-	avoidance := firstAvoidance
-	for i := 2; i < len(late); i++ {
-		avoidance = min(2*avoidance, maxAvoidance)
+// holdsUp reports whether clients wait for a holder on a slow machine. It need not be behind: with two seats there, the cell goes
+// at their pace. Those two also show that it is slow, if the third has passed them and the cell falls short of its rating.
+func (d *draft) holdsUp(holder *wire.Seat) bool {
+	if holder.Empty() || d.judge.Unsettled().Age < heldUpTicks || !d.census.Hears(holder.Executor) {
+		return false
 	}
-	return d.ageOf(late[0]) < avoidance
+	if d.judge.Voted(d.state.SeatOf(holder.Executor)) > d.judge.Settled() {
+		return false
+	}
+	elsewhere := d.holdersAwayFrom(holder.Executor)
+	return d.onSlowMachine(holder.Executor) || d.judge.Starved() && d.judge.Seated() == wire.SeatCount && len(elsewhere) == 1 && d.hasPassed(elsewhere[0])
 }
 
-// keepsBeingLate reports whether an executor's variant has been late twice or more on its
-// machine. That blames neither, but no seat is moved there just to spread the seats.
-func (d *draft) keepsBeingLate(member node.Member) bool {
-	late := slices.DeleteFunc(d.lateOn(d.machineOf(member.ID)), func(e *wire.Ejection) bool { return e.Variant != member.Variant })
-	return len(late) >= 2 && d.stillCount(late)
+// hasPassed reports whether a holder or challenger has left those for which clients wait well behind it.
+func (d *draft) hasPassed(named *wire.Seat) bool {
+	return d.judge.Unsettled().Age >= 2*d.judge.Backlog(d.state.SeatOf(named.Executor)).Age+heldUpTicks
 }
 
-// whySlow returns the evidence against a machine, or "" if it is not to be avoided.
-func (d *draft) whySlow(machine string) string {
-	late := d.lateOn(machine)
-	if len(late) == 0 {
-		return ""
-	}
-	last := late[0]
-	other := slices.IndexFunc(late, func(e *wire.Ejection) bool { return e.Variant != last.Variant })
-	if other < 0 {
-		late = late[:1] // a liar may be late again and again
-	}
-	slowMonitor := slices.IndexFunc(d.cell.Monitors, func(id string) bool { return d.machineOf(id) == machine && d.census.Of(id).Slow })
-	switch {
-	case !d.stillCount(late):
-		return ""
-	case other >= 0:
-		return fmt.Sprintf("%s and %s, of two variants, were late there", late[other].Executor, last.Executor)
-	case slowMonitor >= 0:
-		return fmt.Sprintf("%s was late there, and so is the disk of %s", last.Executor, d.cell.Monitors[slowMonitor])
-	case d.census.Hears(last.Executor) && !d.census.HearsWardenOf(last.Executor):
-		return fmt.Sprintf("%s was late there, and so is its warden", last.Executor)
-	}
-	return ""
+// frees reports whether a challenger should replace a holder that holds the cell up. Two seats do not
+// go back to a machine that was too slow, or a cell that two machines cannot carry would swap for ever.
+func (d *draft) frees(challenger, holder *wire.Seat) bool {
+	machine := d.machineOf(challenger.Executor)
+	joins := len(d.holdersAwayFrom(challenger.Executor)) < d.judge.Seated()
+	return machine != d.machineOf(holder.Executor) && !d.judge.SlowMachine(machine) && !(joins && avoided(d.tooSlowOn(machine))) && d.hasPassed(challenger)
 }
 
-// slowMachines returns those that are avoided, in the order of their executors. If all are slow, none is.
-func (d *draft) slowMachines() []string {
-	if d.slow != nil {
-		return d.slow
-	}
-	var machines []string
-	for _, member := range d.cell.Executors {
-		if machine := d.machineOf(member.ID); !slices.Contains(machines, machine) {
-			machines = append(machines, machine)
+// holdersAwayFrom returns the committed holders on other machines than an executor's.
+func (d *draft) holdersAwayFrom(executor string) []*wire.Seat {
+	return slices.DeleteFunc(slices.Clone(d.state.Seats[:wire.SeatCount]), func(holder *wire.Seat) bool {
+		return holder.Empty() || d.machineOf(holder.Executor) == d.machineOf(executor)
+	})
+}
+
+// lagsOn reports whether a machine has holders, and all of them are too slow now.
+func (d *draft) lagsOn(machine string) (lags bool) {
+	for _, holder := range d.places[:wire.SeatCount] {
+		if holder.Empty() || d.machineOf(holder.Executor) != machine {
+			continue
+		}
+		if lags = d.judge.Standing(holder).Behind || d.holdsUp(holder); !lags {
+			break
 		}
 	}
-	all := len(machines)
-	d.slow = slices.DeleteFunc(machines, func(machine string) bool { return d.whySlow(machine) == "" })
-	if len(d.slow) == all {
-		d.slow = d.slow[:0]
-	}
-	return d.slow
+	return lags
 }
 
-func (d *draft) onSlowMachine(executor string) bool {
-	return slices.Contains(d.slowMachines(), d.machineOf(executor))
+// seemsSound reports whether an executor's machine may get a seat that is in order where it is.
+func (d *draft) seemsSound(executor string) bool {
+	return !d.onSlowMachine(executor) && !avoided(d.tooSlowOn(d.machineOf(executor)))
 }
 
 func (d *draft) machineAlarms() (alarms []string) {
-	for _, machine := range d.slowMachines() {
-		alarms = append(alarms, fmt.Sprintf("machine %s is slow, and gets a seat only if no other can have it: %s", machine, d.whySlow(machine)))
+	for _, member := range d.cell.Executors {
+		machine := d.machineOf(member.ID)
+		if !d.judge.SlowMachine(machine) || !d.census.HearsWardenOf(member.ID) || len(d.tooSlowOn(machine)) == 0 {
+			continue
+		}
+		alarm := fmt.Sprintf("machine %s is slow, and gets a seat only if no other can have it", machine)
+		if !slices.Contains(alarms, alarm) {
+			alarms = append(alarms, alarm)
+		}
 	}
 	return alarms
 }

@@ -15,11 +15,6 @@ const (
 	orderTicks = 20 * node.Second
 	// reviewTicks is the least time between searches for an upgrade or a safer seating.
 	reviewTicks = node.Second
-	// A holder with more drag than heavyDrag runs a race against the variant in reserve, for at least raceTicks.
-	// A race costs processor time, so the rest after each is twice the last, up to maxRaceDoublings times.
-	heavyDrag        = 80 * time.Millisecond
-	raceTicks        = 7 * node.Second
-	maxRaceDoublings = 4
 )
 
 // orders have healthy holders leave, one at a time, each in exchange for a challenger:
@@ -33,8 +28,8 @@ type orders struct {
 	successor string
 	purpose   purpose
 
-	reviewAt, raceAt node.Ticks
-	races            int
+	reviewAt node.Ticks
+	rests    [wire.SeatCount]rest
 }
 
 type purpose int
@@ -43,7 +38,8 @@ const (
 	relief purpose = iota
 	// After a rotation the holder is rebuilt.
 	rotation
-	// After a race it leaves only if its successor has proved the faster.
+	// For the rest it leaves only if its successor passes a trial (trials.go).
+	spreading
 	race
 )
 
@@ -97,9 +93,14 @@ func (d *draft) retire(holder *wire.Seat) {
 func (d *draft) reviewOrders() {
 	o := &d.orders
 	successorGone := o.successor != "" && (!d.judge.Present(o.successor) || d.judge.Accused(o.successor))
-	if o.leaving != nil && (o.leaving != d.places[o.seat] || d.now >= o.lapsesAt || successorGone) {
-		if o.purpose == rotation && o.leaving == d.places[o.seat] {
-			d.scheduleRotation() // it has lapsed
+	lapsed := d.now >= o.lapsesAt || o.purpose == spreading && d.hasFailed(o.successor)
+	if o.leaving != nil && (o.leaving != d.places[o.seat] || lapsed || successorGone) {
+		switch {
+		case o.leaving != d.places[o.seat]:
+		case o.purpose == rotation:
+			d.scheduleRotation()
+		case o.purpose == spreading && lapsed:
+			d.rest(o.seat)
 		}
 		o.leaving = nil
 	}
@@ -203,51 +204,16 @@ func (d *draft) relieve() {
 			return
 		}
 	}
-	if d.judge.Voting() < wire.SeatCount {
-		return
+	if d.judge.Voting() == wire.SeatCount {
+		d.startTrial()
 	}
-	for seat, holder := range d.saferSeating() {
-		if holder != d.places[seat] {
-			d.order(seat, holder.Executor, relief)
-			return
-		}
-	}
-	d.startRace()
 }
 
-// startRace tries the variant in reserve, if it has a clean record, against the holder that the cell waits
-// for most. Whether that one is slow or lies, the cell then need not wait for it long.
-func (d *draft) startRace() {
-	seat := 0
-	for other := range wire.SeatCount {
-		if d.drag(other) > d.drag(seat) {
-			seat = other
-		}
-	}
-	if d.drag(seat) < heavyDrag || d.now < d.orders.raceAt {
-		return
-	}
-	reserve := d.bestStandby(seat, func(member node.Member) bool {
-		return d.distrust(seat, member.Variant) == unblemished && d.judge.Current(member.ID)
-	})
-	if reserve == nil {
-		return
-	}
-	d.order(seat, reserve.Executor, race)
-	d.orders.raceAt = d.now + orderTicks<<min(d.orders.races, maxRaceDoublings)
-	d.orders.races++
-}
-
-func (d *draft) drag(seat int) time.Duration { return d.judge.Standing(d.places[seat]).Drag }
-
-// succeeds reports whether a ready challenger may now take a seat by an order. To win
-// a race it must have had under half the holder's drag over the same rounds.
+// succeeds reports whether a ready challenger may now take a seat by an order.
 func (d *draft) succeeds(seat int, replacement *wire.Seat) bool {
-	if !d.orders.concerns(d.places[seat]) || d.orders.purpose != race || d.state.Doubts(d.places[seat].Executor) {
-		return d.relieves(seat, replacement.Executor)
-	}
-	standing := d.judge.Standing(replacement)
-	return d.now-standing.Since >= raceTicks && d.drag(seat) >= max(2*standing.Drag, heavyDrag)
+	holder := d.places[seat]
+	onTrial := d.orders.concerns(holder) && d.orders.purpose >= spreading && !d.state.Doubts(holder.Executor)
+	return d.relieves(seat, replacement.Executor) && (!onTrial || d.passesTrial(replacement, holder))
 }
 
 // CheckReplaceable says why an operator may not eject an executor now.
