@@ -151,7 +151,7 @@ func (t *trial) connections() int {
 // offer runs the load, the faults and the meter by one clock.
 func (t *trial) offer(ctx context.Context, generator *load.Generator, observer *client.Client) (drained bool, err error) {
 	w := t.workload
-	t.report.StartedAt = cmp.Or(t.options.startAt, time.Now()).UTC()
+	t.report.StartedAt = cmp.Or(t.options.startAt, time.Now().Truncate(time.Second).Add(time.Second)).UTC()
 	start := time.Now().Add(time.Until(t.report.StartedAt)) // on the monotonic clock
 	say("offering %s from %s, for %g s after %g s of warm-up", w.Name, start.Format(time.TimeOnly), w.Duration, w.Warmup)
 

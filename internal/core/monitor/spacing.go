@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"ledgerline/internal/core/knob"
 	"time"
 
 	"ledgerline/internal/core/node"
@@ -25,6 +26,12 @@ var (
 	// A batch of reads costs a dozen messages and three signatures.
 	readSpacing = spacing{busy: gap{900 * time.Microsecond, 32}, rated: gap{2 * time.Millisecond, 160}}
 )
+
+func (s spacing) capped(name string) spacing {
+	s.rated.length = knob.Us(name, s.rated.length)
+	s.busy.length = min(s.busy.length, s.rated.length)
+	return s
+}
 
 // busyRounds in flight get the gap of busy clients at least. A slow disk would otherwise be given many small ones.
 const busyRounds = 2
@@ -53,12 +60,12 @@ func (l *leader) spacesRound() bool {
 	if len(l.inFlight) >= busyRounds {
 		cost = max(cost, roundSpacing.busy.cost)
 	}
-	return l.holdBack(roundSpacing.left(l.env.Now()-l.closedAt, cost), l.gate.HoldsWrites())
+	return l.holdBack(roundSpacing.capped("round").left(l.env.Now()-l.closedAt, cost), l.gate.HoldsWrites())
 }
 
 // spacesReads reports whether the next batch of reads must wait.
 func (l *leader) spacesReads() bool {
-	return l.holdBack(readSpacing.left(l.env.Now()-l.placed.lastAt, uint64(l.placed.owed)), l.gate.HoldsReads())
+	return l.holdBack(readSpacing.capped("read").left(l.env.Now()-l.placed.lastAt, uint64(l.placed.owed)), l.gate.HoldsReads())
 }
 
 // holdBack reports whether any of a gap is left, and asks for a flush at its end if requests are waiting.

@@ -1,6 +1,9 @@
 package voter
 
-import "time"
+import (
+	"ledgerline/internal/core/knob"
+	"time"
+)
 
 // Each submission costs the leader and every seat more than the calls in it. So while busyCalls await answers,
 // calls that come in a stream are gathered for gatherTime. A stream is bursts that are under streamGap apart on
@@ -41,6 +44,6 @@ func (p *pace) left(now time.Duration, inFlight int) time.Duration {
 	if now <= p.sentAt || inFlight < busyCalls {
 		return 0
 	}
-	gap := ratedGap * time.Duration(min(inFlight, ratedCalls)-busyCalls) / (ratedCalls - busyCalls)
-	return max(min(p.paidAt, p.sentAt+gatherTime)-now, p.sentAt+gap-now, 0)
+	gap := knob.Us("gate", ratedGap) * time.Duration(min(inFlight, ratedCalls)-busyCalls) / (ratedCalls - busyCalls)
+	return max(min(p.paidAt, p.sentAt+min(gatherTime, knob.Us("gate", ratedGap)))-now, p.sentAt+gap-now, 0)
 }

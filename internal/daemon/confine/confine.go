@@ -186,7 +186,7 @@ func (o *orders) dieWithParent() error {
 
 // environment leaves out the launcher's own, which may hold an operator's secrets.
 func (p *Policy) environment() []string {
-	kept := append([]string{"GOMAXPROCS", "GOGC", "GOTRACEBACK"}, p.Variables...)
+	kept := append([]string{"GOMAXPROCS", "GOGC", "KNOBS", "GOTRACEBACK"}, p.Variables...)
 	environment := slices.DeleteFunc(os.Environ(), func(entry string) bool {
 		name, _, _ := strings.Cut(entry, "=")
 		return !slices.Contains(kept, name)

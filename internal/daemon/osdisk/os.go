@@ -9,8 +9,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"ledgerline/internal/core/knob"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -144,6 +146,8 @@ func (f *osFile) Pace() {
 // WriteAt gives the device a paced file's bulk a piece at a time. The syncs of the logs would wait behind all of it.
 func (f *osFile) WriteAt(data []byte, offset int64) (int, error) {
 	if f.pacer == nil || len(data) <= bulkBytes {
+		began := time.Now()
+		defer func() { knob.Note("write", time.Since(began)) }()
 		return f.File.WriteAt(data, offset)
 	}
 	err := f.pacer.WriteAt(f.File, data, offset)
@@ -164,7 +168,11 @@ func (f *osFile) Size() (int64, error) {
 // Sync skips the timestamps, so that overwriting a file does not wait for the
 // file system's journal. It fails for a file that has lost its name, which no restart would find.
 func (f *osFile) Sync() error {
+	began := time.Now()
 	err := unix.Fdatasync(int(f.Fd()))
+	if f.pacer == nil {
+		knob.Note("sync", time.Since(began))
+	}
 	if err != nil {
 		return os.NewSyscallError("fdatasync", err)
 	}

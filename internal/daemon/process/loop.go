@@ -2,6 +2,7 @@ package process
 
 import (
 	"context"
+	"ledgerline/internal/core/knob"
 	"log/slog"
 	"math"
 	"sync"
@@ -134,6 +135,7 @@ func (l *loop) burst() {
 	}
 	burstSeconds.Observe((ended - began).Seconds())
 	l.stalls.observe(ended - began)
+	knob.Note("loop", ended-began)
 }
 
 // tick also logs the times that the whole process, or its machine, stood still.

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"ledgerline/internal/core/knob"
 	"math"
 	"runtime"
 	"slices"
@@ -39,7 +40,7 @@ func fitThreads(kind node.Kind) {
 	for range time.Tick(fitEvery) {
 		before, usedBefore := at, used
 		at, used = time.Now(), processorTime()
-		runtime.GOMAXPROCS(fit.next(float64(used-usedBefore) / float64(at.Sub(before))))
+		runtime.GOMAXPROCS(knob.Get(map[bool]string{true: "gthreads", false: "mthreads"}[kind == node.Gateway], fit.next(float64(used-usedBefore)/float64(at.Sub(before)))))
 	}
 }
 

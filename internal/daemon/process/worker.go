@@ -1,6 +1,7 @@
 package process
 
 import (
+	"ledgerline/internal/core/knob"
 	"sync"
 	"time"
 )
@@ -45,6 +46,7 @@ func (w *worker) work() error {
 			took := time.Since(began)
 			seconds.Observe(took.Seconds())
 			stalls.observe(took)
+			knob.Note(w.name, took)
 			if next.done != nil {
 				w.finish(next.done)
 			}
