@@ -27,6 +27,32 @@ def nodes():
         if m: r[os.path.basename(f)[:-4]]=int(m[1])
     return r
 def kind(n): return 'lab' if n=='lab' else n[0] if n[0]!='e' else 'a' if n in('e1','e2','e3') else 's'
+T=D+'.tracefs'
+def put(p,v): open(T+'/instances/'+p,'w').write(v)
+def instance(n):
+    os.makedirs(T,exist_ok=True)
+    if not os.path.exists(T+'/instances'): subprocess.run(['mount','-t','tracefs','none',T])
+    os.mkdir(T+'/instances/'+n); put(n+'/trace_clock','mono')
+def loading():
+    while lab.poll() is None and 'offering' not in open(D+'.err').read(): time.sleep(.1)
+owner={}
+def owners():
+    for n,p in nodes().items():
+        try:
+            for i,t in enumerate(sorted(map(int,os.listdir(f'/proc/{p}/task')))): owner[t]=(n,i)
+        except OSError: pass
+mono=time.time()-time.monotonic()
+def blocks():
+    loading(); instance('stockb'); put('stockb/buffer_size_kb','8192')
+    for e in('issue','complete'): put(f'stockb/events/block/block_rq_{e}/enable','1')
+    while lab.poll() is None: owners(); time.sleep(2)
+    put('stockb/events/enable','0')
+def scheds():
+    loading(); instance('stockq'); put('stockq/buffer_size_kb','8192'); time.sleep(float(os.environ.get('QAT',9)))
+    for e in('switch','wakeup'): put(f'stockq/events/sched/sched_{e}/enable','1')
+    time.sleep(1.5); put('stockq/events/enable','0'); owners()
+th=[threading.Thread(target=f) for v,f in(('b',blocks),('q',scheds)) if v in views]
+for t in th: t.start()
 sched=C.defaultdict(lambda:C.defaultdict(lambda:[0,0]))
 if 'k' in views:
     last={};pids={};applied={}
@@ -88,4 +114,40 @@ if 'w' in views:
         for t,n,w,ms in slow:
             if a<=t and t-ms/1e3<a+1 and w in WATCH if (WATCH:=os.environ.get('WATCH','sync,write,loop,execute,executing,journal,log,gc').split(',')) else 0: ev[w].append((ms,n,t-ms/1e3))
         print(f"@{a} w{s['write_ms']['p99']:.0f} r{s['read_ms']['p99']:.0f} lag{s['send_lag_p99_ms']:.0f}",dd(a,a+1),*[f"{w}x{len(l)}:"+','.join(f'{n}={ms}@{t%1*100:.0f}' for ms,n,t in sorted(l)[::-1][:3]) for w,l in ev.items()])
+for t in th: t.join()
+if 'b' in views:
+    fly={};last=0;gaps=[];busy=C.Counter();cnt=C.Counter()
+    for l in open(T+'/instances/stockb/trace'):
+        m=re.search(r'-(\d+) +\[\d+\] \S+ +([\d.]+): block_rq_(\w+): \S+ (\w+) (?:\d+ )?\(\) (\d+) \+ (\d+)',l)
+        if not m: continue
+        t=float(m[2]);key=m[5] if m[4]!='FF' else 'F'
+        if m[3]=='issue':
+            if not fly: last=t
+            fly[key]=(t,m[4],int(m[6])//2,owner.get(int(m[1]),('k',))[0])
+        elif key in fly:
+            first=sorted(fly.values());q=fly.pop(key);op=first[0][1][0];busy[op]+=t-last;cnt[q[1][0]]+=1
+            if t-last>.006: gaps.append((t-last,last+mono-t0,first[:2],len(first)))
+            last=t
+    print('busy s',*[f'{k}:{v:.1f}/{cnt[k]}' for k,v in busy.items()],'gaps',dict(C.Counter(g[2][0][1] for g in gaps)))
+    for g in sorted(sorted(gaps)[-9:],key=lambda g:g[1]): print('%.0fms@%.2f'%(g[0]*1e3,g[1]),*[f'{q[1]}{q[2]}K:{q[3]}' for q in g[2]],g[3],end='; ')
+    print(); os.rmdir(T+'/instances/stockb')
+if 'q' in views:
+    def who(t):
+        if t==0: return 'idle'
+        o=owner.get(t); return 'o' if not o else 'sys' if o[1]==1 else kind(o[0])
+    cur={};wait={};lat=C.defaultdict(list);blame=C.defaultdict(C.Counter);idle=C.defaultdict(list)
+    for l in open(T+'/instances/stockq/trace'):
+        if m:=re.search(r'([\d.]+): sched_wakeup: .* pid=(\d+) .*target_cpu=(\d+)',l):
+            if cur.get(int(m[3]))!=int(m[2]): wait[int(m[2])]=(float(m[1]),'w',who(cur.get(int(m[3]),0)),sum(v==0 for v in cur.values()))
+        elif m:=re.search(r'\[(\d+)\] \S+ +([\d.]+): sched_switch: .*prev_pid=(\d+) .*prev_state=(\S+) .*next_pid=(\d+)',l):
+            t=float(m[2]);p,n=int(m[3]),int(m[5]);cur[int(m[1])]=n
+            if p and m[4][0]=='R': wait[p]=(t,'p',who(n),sum(v==0 for v in cur.values()))
+            if w:=wait.pop(n,None):
+                k=who(n);d=t-w[0];lat[k+w[1]].append(d)
+                if d>.0005: blame[k+w[1]][w[2]]+=d;idle[k+w[1]].append(w[3])
+    for k in('aw','ap','mw','mp','gw','gp','labw','labp'):
+        v=sorted(lat[k])
+        if v and idle[k]: print(k,'n%d p50 %.0fus p99 %.1f sum %.2f idle%d'%(len(v),v[len(v)//2]*1e6,v[len(v)*99//100]*1e3,sum(v),median(idle[k])),*['%s%.2f'%x for x in blame[k].most_common(5)])
+    os.rmdir(T+'/instances/stockq')
+if th: subprocess.run(['umount',T])
 if not os.environ.get('KEEP'): shutil.rmtree(D,ignore_errors=True)

@@ -11,11 +11,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"ledgerline/internal/core/knob"
 	"log/slog"
 	"net"
 	"net/http"
 	"os"
 	"os/signal"
+	"runtime"
 	"runtime/pprof"
 	"syscall"
 	"time"
@@ -201,6 +203,12 @@ func run(kit *Kit, build Build) error {
 	}
 	if self.Kind != node.Executor {
 		go fitThreads(self.Kind)
+	} else {
+		go func() {
+			for range time.Tick(20 * time.Millisecond) {
+				runtime.GOMAXPROCS(knob.Get(map[bool]string{true: "athreads", false: "sthreads"}[self.ID <= "e3"], 8))
+			}
+		}()
 	}
 	return loop.run(actor)
 }
