@@ -122,14 +122,14 @@ if 'b' in views:
         if not m: continue
         t=float(m[2]);key=m[5] if m[4]!='FF' else 'F'
         if m[3]=='issue':
-            if not fly: last=t
             fly[key]=(t,m[4],int(m[6])//2,owner.get(int(m[1]),('k',))[0])
         elif key in fly:
-            first=sorted(fly.values());q=fly.pop(key);op=first[0][1][0];busy[op]+=t-last;cnt[q[1][0]]+=1
-            if t-last>.006: gaps.append((t-last,last+mono-t0,first[:2],len(first)))
+            q=fly.pop(key);gap=t-max(last,q[0]);busy[q[1]]+=gap;cnt[q[1]]+=1
+            if gap>.006: gaps.append((gap,t-gap+mono-t0,[q]))
+            elif gaps and t+mono-t0-gaps[-1][0]-gaps[-1][1]<.0003 and q[0]+mono-t0<gaps[-1][1]+.001: gaps[-1][2].append(q)
             last=t
-    print('busy s',*[f'{k}:{v:.1f}/{cnt[k]}' for k,v in busy.items()],'gaps',dict(C.Counter(g[2][0][1] for g in gaps)))
-    for g in sorted(sorted(gaps)[-9:],key=lambda g:g[1]): print('%.0fms@%.2f'%(g[0]*1e3,g[1]),*[f'{q[1]}{q[2]}K:{q[3]}' for q in g[2]],g[3],end='; ')
+    print('busy s',*[f'{k}:{v:.1f}/{cnt[k]}' for k,v in busy.items() if v>.1],'gaps',dict(C.Counter(''.join(sorted({q[1][0] for q in g[2]})) for g in gaps)))
+    for g in sorted(sorted(gaps)[-10:],key=lambda g:g[1]): print('%.0f@%.2f'%(g[0]*1e3,g[1]),*[f'{q[1]}{q[2]}:{q[3]}' for q in g[2][:3]],end='; ')
     print(); os.rmdir(T+'/instances/stockb')
 if 'q' in views:
     def who(t):
