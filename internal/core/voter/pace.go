@@ -1,8 +1,9 @@
 package voter
 
 import (
-	"ledgerline/internal/core/knob"
 	"time"
+
+	"ledgerline/internal/core/node"
 )
 
 // Each submission costs the leader and every seat more than the calls in it. So while busyCalls await answers,
@@ -23,13 +24,17 @@ const (
 	ratedGap   = 2 * time.Millisecond
 )
 
+// At least gapsPerTurnaround of either kind fit in the time that a bundle takes.
+const gapsPerTurnaround = 8
+
 // pace spaces a voter's submissions.
 type pace struct {
 	sentAt time.Duration
 	// paidAt is when the bursts so far will have had their gaps.
 	paidAt time.Duration
 	// arrived says that the present burst has brought calls.
-	arrived bool
+	arrived    bool
+	turnaround node.Turnaround
 }
 
 func (p *pace) endBurst(now time.Duration) {
@@ -44,6 +49,7 @@ func (p *pace) left(now time.Duration, inFlight int) time.Duration {
 	if now <= p.sentAt || inFlight < busyCalls {
 		return 0
 	}
-	gap := knob.Us("gate", ratedGap) * time.Duration(min(inFlight, ratedCalls)-busyCalls) / (ratedCalls - busyCalls)
-	return max(min(p.paidAt, p.sentAt+min(gatherTime, knob.Us("gate", ratedGap)))-now, p.sentAt+gap-now, 0)
+	gap := ratedGap * time.Duration(min(inFlight, ratedCalls)-busyCalls) / (ratedCalls - busyCalls)
+	gap = max(gap, min(p.paidAt-p.sentAt, gatherTime))
+	return max(p.sentAt+min(gap, p.turnaround.Part(gapsPerTurnaround))-now, 0)
 }
