@@ -51,7 +51,19 @@ def scheds():
     loading(); instance('stockq'); put('stockq/buffer_size_kb','8192'); time.sleep(float(os.environ.get('QAT',9)))
     for e in('switch','wakeup'): put(f'stockq/events/sched/sched_{e}/enable','1')
     time.sleep(1.5); put('stockq/events/enable','0'); owners()
-th=[threading.Thread(target=f) for v,f in(('b',blocks),('q',scheds)) if v in views]
+def perf():
+    loading(); time.sleep(float(os.environ.get('QAT',9))); subprocess.run(f'perf record -a -F 499 -o {D}.perf -- sleep 2',shell=True,capture_output=True)
+cpus={}
+def cpu():
+    loading()
+    while lab.poll() is None:
+        time.sleep(1-time.time()%1); r={}
+        for p in glob.glob('/proc/[0-9]*/stat'):
+            try: s=open(p).read(); f=s.rsplit(')',1)[1].split()
+            except OSError: continue
+            r[int(p.split('/')[2])]=(int(f[11]),int(f[12]),int(f[7]),s.split('(')[1].split(')')[0])
+        cpus[int(time.time())]=r
+th=[threading.Thread(target=f) for v,f in(('p',perf),('c',cpu),('b',blocks),('q',scheds)) if v in views]
 for t in th: t.start()
 sched=C.defaultdict(lambda:C.defaultdict(lambda:[0,0]))
 if 'k' in views:
@@ -109,7 +121,7 @@ if 's' in views:
     print('w99',*['%.0f'%min(s['write_ms']['p99'],9999) for s in ser]); print('r99',*['%.0f'%min(s['read_ms']['p99'],9999) for s in ser])
 if 'w' in views:
     print('usual',dd(ser[1]['at_s'],ser[2]['at_s']))
-    for s in sorted(ser,key=lambda s:-s['write_ms']['p99'])[:5]:
+    for s in sorted(ser,key=lambda s:-s['write_ms']['p99'])[:3]:
         a=s['at_s']; ev=C.defaultdict(list)
         for t,n,w,ms in slow:
             if a<=t and t-ms/1e3<a+1 and w in WATCH if (WATCH:=os.environ.get('WATCH','sync,write,loop,execute,executing,journal,log,gc').split(',')) else 0: ev[w].append((ms,n,t-ms/1e3))
@@ -131,6 +143,20 @@ if 'b' in views:
     print('busy s',*[f'{k}:{v:.1f}/{cnt[k]}' for k,v in busy.items() if v>.1],'gaps',dict(C.Counter(''.join(sorted({q[1][0] for q in g[2]})) for g in gaps)))
     for g in sorted(sorted(gaps)[-10:],key=lambda g:g[1]): print('%.0f@%.2f'%(g[0]*1e3,g[1]),*[f'{q[1]}{q[2]}:{q[3]}' for q in g[2][:3]],end='; ')
     print(); os.rmdir(T+'/instances/stockb')
+if 'p' in views:
+    o=subprocess.run(f'perf report -i {D}.perf --sort sym --stdio -q | head -14',shell=True,capture_output=True,text=True).stdout
+    print(*[l.split()[0][:-2]+' '+l.split()[2].split('/')[-1][-24:] for l in o.splitlines() if l.strip()],sep='; ')
+if 'c' in views:
+    name={lab.pid:'lab'}
+    for f in glob.glob(D+'/logs/local/cell-0/*.log'):
+        for p in re.findall(r'pid=(\d+)',open(f).read()): name[int(p)]=os.path.basename(f)[:-4]
+    for a in [ser[1]['at_s']]+[s['at_s'] for s in sorted(ser,key=lambda s:-s['write_ms']['p99'])[:3]]:
+        x,y=cpus.get(t0+a,{}),cpus.get(t0+a+1,{});u=C.defaultdict(lambda:[0,0,0])
+        for p,v in y.items():
+            n=name.get(p,'o');n=n[0] if n[0] in 'mg' else n
+            for i in range(3): u[n][i]+=v[i]-x.get(p,(0,0,0))[i]
+        print(f'@{a}',sum(v[0]+v[1] for v in u.values())//100,*[f'{n}:{v[0]//10}+{v[1]//10}' for n,v in sorted(u.items())],'kflt',sum(v[2] for v in u.values())//1000)
+    print(*[f"{e.get('at_s',0):.0f}:"+' '.join(str(v) for k,v in e.items() if k!='at_s')[:28] for e in r['events']][:8],sep='; ')
 if 'q' in views:
     def who(t):
         if t==0: return 'idle'

@@ -29,12 +29,6 @@ var (
 	readSpacing = spacing{busy: gap{900 * time.Microsecond, 32}, rated: gap{2 * time.Millisecond, 160}, parts: 12}
 )
 
-func (s spacing) capped(name string) spacing {
-	s.rated.length = knob.Us(name, s.rated.length)
-	s.busy.length = min(s.busy.length, s.rated.length)
-	return s
-}
-
 // busyRounds in flight get the gap of busy clients at least. A slow disk would otherwise be given many small ones.
 const busyRounds = 2
 
@@ -49,7 +43,7 @@ func (s spacing) left(since time.Duration, cost uint64, turnaround node.Turnarou
 		from, to = s.busy, s.rated
 	}
 	length := from.length + (to.length-from.length)*time.Duration(min(cost, to.cost)-from.cost)/time.Duration(to.cost-from.cost)
-	return max(min(length, turnaround.Part(s.parts))-since, 0)
+	return max(min(length, turnaround.Part(s.parts*knob.Get("parts", 12)/12))-since, 0)
 }
 
 // maxTimedRounds are more than a cell in good health has unsettled. An older one counts as if it were settled now.
@@ -76,6 +70,7 @@ func (l *leader) spacesRound() bool {
 	if l.lastFull && l.gate.HasFullRound() {
 		return false
 	}
+	knob.Note("gap", l.roundTimes.turnaround.Part(6))
 	cost := uint64(l.judge.Unsettled().Cost)
 	if len(l.inFlight) >= busyRounds {
 		cost = max(cost, roundSpacing.busy.cost)

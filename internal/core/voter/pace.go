@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"ledgerline/internal/core/knob"
 	"time"
 
 	"ledgerline/internal/core/node"
@@ -51,5 +52,5 @@ func (p *pace) left(now time.Duration, inFlight int) time.Duration {
 	}
 	gap := ratedGap * time.Duration(min(inFlight, ratedCalls)-busyCalls) / (ratedCalls - busyCalls)
 	gap = max(gap, min(p.paidAt-p.sentAt, gatherTime))
-	return max(p.sentAt+min(gap, p.turnaround.Part(gapsPerTurnaround))-now, 0)
+	return max(p.sentAt+min(gap, p.turnaround.Part(gapsPerTurnaround*knob.Get("parts", 12)/12))-now, 0)
 }

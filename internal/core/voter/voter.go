@@ -7,6 +7,7 @@
 package voter
 
 import (
+	"ledgerline/internal/core/knob"
 	"slices"
 	"strings"
 	"time"
@@ -174,6 +175,7 @@ func (v *Voter) Flush() {
 	}
 	v.filling = [classes]*box{}
 	v.pace.sentAt = now
+	knob.Note("gap", v.pace.turnaround.Part(8))
 	for boxes := range slices.Chunk(v.unsent, wire.MaxMessageBytes/wire.MaxBundleBytes/2) {
 		submission := new(wire.Submission)
 		for _, b := range boxes {
