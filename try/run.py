@@ -108,7 +108,7 @@ if 'k' in views:
     for i,k in enumerate(knobs.split(';')):
         ss=[s for s in ser if (t0+s['at_s'])%len(slots)==i]
         if not ss: continue
-        m=lambda f:median(f(s) for s in ss)
+        m=lambda f:(lambda v:sum(v)/len(v))(sorted(f(s) for s in ss)[len(ss)//4:len(ss)-len(ss)//4])
         print(k[-46:],'|r %.1f %.1f w %.1f %.1f/%.0f lag %.1f'%(m(lambda s:s['read_ms']['p50']),m(lambda s:s['read_ms']['p99']),m(lambda s:s['write_ms']['p50']),m(lambda s:s['write_ms']['p99']),max(s['write_ms']['p99'] for s in ss),m(lambda s:s['send_lag_p99_ms'])),'c%.1f q'%m(lambda s:sum(v[0] for v in sched[t0+s['at_s']].values())),*['%s%.1f'%(k[0],m(lambda s:sched[t0+s['at_s']][k][1])) for k in('a','m','g','lab')])
 if 'g' in views:
     for k in('read_stages','write_stages'): print(k[0],*['%s %.1f/%.1f/%.1f'%(''.join(w[0] for w in s['name'].split()),s['p50_ms'],s['p99_ms'],s['in_slowest_ms']) for s in r[k] or []])
@@ -141,7 +141,7 @@ if 'b' in views:
             elif gaps and t+mono-t0-gaps[-1][0]-gaps[-1][1]<.0003 and q[0]+mono-t0<gaps[-1][1]+.001: gaps[-1][2].append(q)
             last=t
     print('busy s',*[f'{k}:{v:.1f}/{cnt[k]}' for k,v in busy.items() if v>.1],'gaps',dict(C.Counter(''.join(sorted({q[1][0] for q in g[2]})) for g in gaps)))
-    for g in sorted(sorted(gaps)[-10:],key=lambda g:g[1]): print('%.0f@%.2f'%(g[0]*1e3,g[1]),*[f'{q[1]}{q[2]}:{q[3]}' for q in g[2][:3]],end='; ')
+    for g in sorted(sorted(gaps)[-6:],key=lambda g:g[1]): print('%.0f@%.2f'%(g[0]*1e3,g[1]),*[f'{q[1]}{q[2]}:{q[3]}' for q in g[2][:3]],end='; ')
     print(); os.rmdir(T+'/instances/stockb')
 if 'p' in views:
     o=subprocess.run(f'perf report -i {D}.perf --sort sym --stdio -q | head -14',shell=True,capture_output=True,text=True).stdout
@@ -175,5 +175,12 @@ if 'q' in views:
         v=sorted(lat[k])
         if v and idle[k]: print(k,'n%d p50 %.0fus p99 %.1f sum %.2f idle%d'%(len(v),v[len(v)//2]*1e6,v[len(v)*99//100]*1e3,sum(v),median(idle[k])),*['%s%.2f'%x for x in blame[k].most_common(5)])
     os.rmdir(T+'/instances/stockq')
-if th: subprocess.run(['umount',T])
+if 't' in views:
+    for k in('m.gap','m.sync','execute','prepare','journal'):
+        o=[]
+        for a in range(int(r['warmup_s']),int(r['load_s']),5):
+            x=[y for kk,v in notes.items() if kk.endswith(k) for s in range(a,a+5) for y in v.get(s,[]) if y[0]>150]
+            if x: o.append('%.1f/%.1f'%(median(y[1] for y in x)/1e3,median(y[2] for y in x)/1e3))
+        print(k,*o)
+if os.path.ismount(T): subprocess.run(['umount',T])
 if not os.environ.get('KEEP'): shutil.rmtree(D,ignore_errors=True)
