@@ -3,7 +3,7 @@
 **The problem.** [The slower beat](a-slower-beat.md) saved cores, and took the median write of `leases` from 8 ms to 12. Its gaps follow the work in hand, which is as large in a quick cell at the rated load
 as in a slow one at a fraction of it. So a cell with half its machine idle waited as long as a starved one.
 
-All runs are of 120,000 a second on a virtual machine of 32 cores, unless more is said. Waits are in ms. The switches and the tracing are in commit dabc441d, which the next commit removes.
+All runs are of 120,000 a second on a virtual machine of 32 cores, unless more is said. Waits are in ms. The switches and the tracing are in commit dabc441d.
 In the trials the settings took turns by the second within one run without faults, and a figure is the median of five or six seconds. A p99 is good to about 1 ms.
 
 ## Where a write waited
