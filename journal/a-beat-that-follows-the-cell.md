@@ -53,8 +53,10 @@ It and 34898546 ran alternately, with `ledgerline-lab run WORKLOAD --seed N --du
 | After | **28**, 17, 16 | 4.4, 3.9, 3.9 | 8.2, 6.9, 7.1 | 18.7, 18.0, 18.5 | 0.1, 0.0, 0.0 |
 | `ingest`, 9211 to 9213: before | 65, 127, 383 | 7.6, 9.1, 6.8 | 14.2, 17.9, 14.0 | 19.3, 18.2, 16.8 | 1.2, 8.4, 0.1 |
 | After | 62, 44, 141 | 5.7, 5.6, 4.7 | 11.1, 10.3, 8.7 | 21.1, 20.3, 20.3 | 0.4, 3.9, 0.1 |
+| Drawn 920417, 2 million files, sown, 39 s: before | 36, 28, 32 | 8.1, 6.8, 7.2 | 14.1, 12.5, 13.0 | 19.2, 16.7, 17.3 | 0.1, 0.0, 0.0 |
+| After | 32, 20, 20 | 5.3, 4.7, 4.6 | 8.8, 7.7, 7.6 | 22.2, 21.7, 21.9 | 0.3, 0.1, 0.0 |
 
-It costs up to four cores, twice the syncs, and a tenth more bytes. One sown run of `deposit` had a worst window of 40, with 4.4% withheld.
+It costs two to five cores, over twice the syncs, and 7 to 18% more bytes at the device. One sown run of `deposit` had a worst window of 40, with 4.4% withheld.
 Separate machines were not tried. Nor were thousands of connections, but for one run of which the host withheld 28%.
 
 ## What stands in the way
