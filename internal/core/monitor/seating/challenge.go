@@ -52,7 +52,7 @@ func (d *draft) reviewChallengers() {
 			continue
 		}
 		seat := int(named.Challenges)
-		needed := d.now < d.contests[seat].endsAt || d.relieves(seat, named.Executor)
+		needed := d.now < d.contests[seat].endsAt || d.relieves(seat, named.Executor) || named == d.reserve()
 		standing := d.judge.Standing(named)
 		stuck := standing.Started && standing.Behind && d.now-standing.OwingSince >= stuckTicks
 		if !needed || stuck || !d.allows(seat, named.Variant) || d.judge.Ended(named) {
@@ -93,6 +93,9 @@ func (d *draft) gainsByBeginningAgain(place int, standing judge.Standing) bool {
 func (d *draft) challenge(seat int) {
 	// The state frees the place of a promoted challenger only after this entry's seatings.
 	if !d.wants(seat) || len(d.entry.Promotions) > 0 || d.entry.Retire != "" {
+		return
+	}
+	if d.inTrouble(seat) && d.replacement(seat) != nil {
 		return
 	}
 	c := &d.contests[seat]

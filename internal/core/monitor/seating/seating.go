@@ -110,6 +110,7 @@ func (s *Seating) Decide(entry *wire.Control) {
 	for seat := range wire.SeatCount {
 		d.challenge(seat)
 	}
+	d.keepReserve()
 	d.noteRestored()
 }
 
