@@ -30,6 +30,7 @@ Outages are noticed in ticks, which are then few. So no stall is made up once ga
 
 ## Stopping sooner
 
-Lease time stops 150 ms after two seats last agreed, as it does for silent gateways. A fixed limit would halve its pace on seats whose syncs take 300 ms. So the limit grows by the longest such wait that has lately ended by itself.
+Lease time stops 150 ms after two seats last agreed, as it does for silent gateways. A fixed limit would halve its pace on seats whose syncs take 300 ms. So the limit grows by the second longest such wait that has lately ended by itself, of at most 0.7 s.
+The longest was [wrong in two ways](bugs/TS1-lease-time-misjudged-the-seats-pauses.md).
 
 **Costs.** After a stall that was made up, leases last that much longer for up to 30 s. Stops of 0.4 s or more count as outages. An outage among slow monitors costs a lease three of their stalls.

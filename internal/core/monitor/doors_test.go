@@ -159,13 +159,39 @@ func TestLeaseTimeStandsStillSoonAfterTheSeatsDo(t *testing.T) {
 func TestLeaseTimeKeepsItsPaceWhileTheSeatsAnswerInFits(t *testing.T) {
 	c := newCell(t)
 	var passed uint64
-	for range 10 {
+	for range 20 {
 		c.holdVotes(true)
 		passed += c.leaseMillisIn(5 * node.Tenth)
 		c.holdVotes(false)
 		c.run(1)
 	}
-	if passed < 4000 {
-		t.Errorf("only %d ms of lease time passed in 5 s", passed)
+	if passed < 8000 {
+		t.Errorf("only %d ms of lease time passed in 10 s", passed)
+	}
+}
+
+func TestLeaseTimeRunsWhileTheSeatsAnswerInFitsThatAreRefusedFor(t *testing.T) {
+	c := newCell(t)
+	var passed uint64
+	for range 10 {
+		c.holdVotes(true)
+		passed += c.leaseMillisIn(8 * node.Tenth)
+		c.holdVotes(false)
+		passed += c.leaseMillisIn(node.Tenth)
+	}
+	if passed < 6000 {
+		t.Errorf("only %d ms of lease time passed in 9 s", passed)
+	}
+}
+
+func TestOnePauseOfTheSeatsMakesNoWaitUsual(t *testing.T) {
+	c := newCell(t)
+	c.holdVotes(true)
+	c.run(6 * node.Tenth)
+	c.holdVotes(false)
+	c.run(4 * node.Tenth)
+	c.holdVotes(true)
+	if passed := c.leaseMillisIn(node.Second); passed > 210 {
+		t.Errorf("%d ms of lease time passed while no renewal was answered", passed)
 	}
 }

@@ -20,14 +20,19 @@ const (
 )
 
 // lull is a wait for two holders to agree. A renewal that is ordered meanwhile is not answered, so its client sends no other.
-type lull struct{ length, usual node.Ticks }
+type lull struct {
+	length node.Ticks
+	// longest and usual are the two longest that have lately ended. One pause says nothing of the next.
+	longest, usual node.Ticks
+}
 
 func (u *lull) follow(length, now node.Ticks) {
-	if length < u.length && u.length <= deadlockTicks {
-		u.usual = max(u.usual, u.length)
+	if length < u.length {
+		ended := min(u.length, deadlockTicks)
+		u.longest, u.usual = max(u.longest, ended), max(u.usual, min(u.longest, ended))
 	}
-	if now%lullMemory == 0 {
-		u.usual = max(u.usual-1, 0)
+	if now%lullMemory == 0 && length <= outageTicks {
+		u.longest, u.usual = max(u.longest-1, 0), max(u.usual-1, 0)
 	}
 	u.length = length
 }
