@@ -331,3 +331,18 @@ func TestABucketThatLacksTheLatestWitnessIsACopy(t *testing.T) {
 		t.Error("an older copy passes for the bucket")
 	}
 }
+
+func TestTrialsOfABucketFollowWhetherItIsACopy(t *testing.T) {
+	a, b := newArchive(t, t.TempDir()), newFakeBucket(t)
+	must(0, a.trust(b.where))
+	must(0, must(blob.Open(t.Context(), a.client, "")).LeaveWitness(t.Context()))
+	b.refuseIf(http.StatusNotFound, "NoSuchKey", func(r *http.Request) bool { return strings.Contains(r.URL.Path, "/witness-") })
+	var trial blob.Trial
+	_, err := trial.TrySaving(t.Context(), a.client)
+	if err == nil {
+		t.Error("a bucket that was rolled back passes its trial")
+	}
+	must(0, a.trust(b.where))
+	_, err = trial.TrySaving(t.Context(), a.client)
+	a.fails(err, nil, "a trial once it has been set")
+}

@@ -79,6 +79,7 @@ func (t *Trial) TrySaving(ctx context.Context, c *client.Client) (isBucket bool,
 func (t *Trial) open(ctx context.Context, c *client.Client, a assignment, given string) (*Store, error) {
 	s := t.bucket
 	if s != nil && s.where == cmp.Or(given, a.Where) && s.checkMarker(ctx, cmp.Or(a.Edition, a.ID)) == nil {
+		s.locateBy(ctx, a)
 		return s, nil
 	}
 	t.bucket = nil
