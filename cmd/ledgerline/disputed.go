@@ -56,12 +56,13 @@ func (d disputes) disputants(ctx context.Context, parts []backup.Exported) (stri
 	return strings.Join(slices.Compact(all), ", "), nil
 }
 
-// wasMended reports whether an ejected executor could serve again when the export began.
+// wasMended reports whether an ejected executor could serve again when the export began, or its variant had voted since.
+// An absence after that is another fault.
 func (d disputes) wasMended(cell string, e client.Ejection) bool {
 	return d.before != nil && slices.ContainsFunc(d.before.Cells, func(c client.CellStatus) bool {
-		isKnown := slices.ContainsFunc(c.Ejections, func(known client.Ejection) bool { return known.Serial == e.Serial })
+		known := slices.IndexFunc(c.Ejections, func(known client.Ejection) bool { return known.Serial == e.Serial })
 		isAway := slices.ContainsFunc(c.Nodes, func(n client.Node) bool { return n.ID == e.Node && (n.Role == "rebuilding" || n.Role == "down") })
-		return c.Name == cell && isKnown && !isAway
+		return c.Name == cell && known >= 0 && (!isAway || c.Ejections[known].RestoredMS != nil)
 	})
 }
 

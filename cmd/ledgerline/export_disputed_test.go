@@ -79,6 +79,8 @@ func TestACopyThatASmallPoolEjectsAsWrongDisputesAnExport(t *testing.T) {
 		}
 		return &client.Status{Cells: []client.CellStatus{cell}}
 	}
+	votedAgain := status("ab", "down", "wrong")
+	votedAgain.Cells[0].Ejections[0].RestoredMS = new(uint32(800))
 	for name, c := range map[string]struct {
 		before, after *client.Status
 		want          string
@@ -87,6 +89,7 @@ func TestACopyThatASmallPoolEjectsAsWrongDisputesAnExport(t *testing.T) {
 		"not yet rebuilt":  {status("ab", "rebuilding", "wrong"), status("ab", "active", "wrong"), "z1 of c"},
 		"at no known time": {nil, status("ab", "active", "wrong"), "z1 of c"},
 		"long ago":         {status("ab", "active", "wrong"), status("ab", "active", "wrong"), ""},
+		"since restored":   {votedAgain, votedAgain, ""},
 		"for being late":   {status("ab", "active"), status("ab", "active", "late"), ""},
 		"in a large pool":  {status("aabb", "active"), status("aabb", "active", "wrong"), ""},
 	} {
