@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"net/url"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -316,6 +317,18 @@ func TestAFullBucketThatLetsAnUploadBeginFailsItsTrial(t *testing.T) {
 			t.Error("the trials have left an object")
 		}
 	}
+}
+
+// The folder has its marker and room, so only a write meets the file that stands where it would go.
+func TestATrialOfAFolderWrites(t *testing.T) {
+	where := t.TempDir()
+	a := newArchive(t, where)
+	must(new(blob.Trial).TrySaving(t.Context(), a.client))
+	probes := must(filepath.Glob(where + "/*/00"))[0]
+	must(0, os.Remove(probes))
+	must(0, os.WriteFile(probes, nil, 0o600))
+	_, err := new(blob.Trial).TrySaving(t.Context(), a.client)
+	a.fails(err, blob.ErrTakesNoSaves, "a folder that takes no write")
 }
 
 func TestABucketThatLacksTheLatestWitnessIsACopy(t *testing.T) {

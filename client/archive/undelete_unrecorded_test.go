@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -242,4 +243,18 @@ func TestAUserIsWarnedOfASaveByRenameWhoseRecordIsGone(t *testing.T) {
 			r.warned(map[string]error{"/t/renamed": errMayHaveReplaced})
 		})
 	}
+}
+
+// What users can read as a record goes is what a kill at that moment would leave them.
+func TestADropIsNotedBeforeItTakesARemoval(t *testing.T) {
+	r := newRig(t)
+	r.mkdir("/t", 0o777)
+	r.create("/t/removed", "good", 0o644)
+	r.send(meta.Request{Op: meta.OpUnlink, Path: "/t/removed"})
+	var isNoted atomic.Bool
+	must(0, DropTrash(r.Context(), r.client, "/t", r, anyRecord, func(dropped *meta.Trashed) {
+		note, err := readDropped(r.Context(), r.client.Bulk(), shownDroppedXattr)
+		isNoted.Store(err == nil && note.latestIn(dropped.Directory) >= dropped.Time)
+	}))
+	r.equal("whether the drop was noted by then", isNoted.Load(), true)
 }

@@ -19,14 +19,16 @@ const disputedSuffix = ".disputed"
 
 var errDisputed = errors.New("the backup may be false")
 
+type statusReader func(context.Context) (*client.Status, error)
+
 // disputes gathers who has contradicted one export.
 type disputes struct {
-	status func(context.Context) (*client.Status, error)
+	status statusReader
 	// before is nil if the cells did not tell.
 	before *client.Status
 }
 
-func watchDisputes(ctx context.Context, status func(context.Context) (*client.Status, error)) disputes {
+func watchDisputes(ctx context.Context, status statusReader) disputes {
 	before, _ := status(ctx) // without it, every ejection counts
 	return disputes{status, before}
 }

@@ -36,12 +36,12 @@ the keys of a bucket's blobs, so only its owner may read it. See docs/operating/
 			if err != nil {
 				return err
 			}
-			return mark.settle(in.ctx, export(in, o.job(cmd, filepath.Dir(in.args[0])), cells, in.args[0], mark, watchDisputes(in.ctx, in.Status)))
+			return mark.settle(in.ctx, export(in, o.job(cmd, filepath.Dir(in.args[0])), cells, in.args[0], mark, in.Status))
 		})
 	}))
 }
 
-func export(in *invocation, job backup.Job, cells []backup.Live, path string, mark *exportMark, d disputes) error {
+func export(in *invocation, job backup.Job, cells []backup.Live, path string, mark *exportMark, status statusReader) error {
 	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
 		return about(path, errors.New("it is not a regular file; name one"))
 	}
@@ -50,6 +50,7 @@ func export(in *invocation, job backup.Job, cells []backup.Live, path string, ma
 		return err
 	}
 	defer os.Remove(draft.Name())
+	d := watchDisputes(in.ctx, status)
 	parts, digest, err := job.Export(in.ctx, cells, draft)
 	if err := errors.Join(err, draft.Sync(), draft.Close()); err != nil {
 		return err

@@ -47,14 +47,37 @@ func (c *disputedCell) Range(_ context.Context, in *api.CopyRangeRequest) (*api.
 	return reply, nil
 }
 
+func (c *disputedCell) export(t *testing.T, path string, status statusReader) error {
+	job := backup.Job{Scratch: spill.Scratch{Dir: t.TempDir()}, BytesPerSecond: 1 << 30, Progress: func(backup.Progress) {}}
+	in := &invocation{ctx: t.Context(), out: newPrinter(io.Discard, false)}
+	return export(in, job, []backup.Live{{Name: "cell-0", Source: c}}, path, new(exportMark), status)
+}
+
+func TestAnExportComparesTheEjectionsBeforeAndAfterItsReading(t *testing.T) {
+	for isMeanwhile, want := range map[bool]error{false: nil, true: errDisputed} {
+		cell := new(disputedCell)
+		err := cell.export(t, filepath.Join(t.TempDir(), "backup"), func(context.Context) (*client.Status, error) {
+			status := client.CellStatus{Name: "cell-0"}
+			for _, variant := range []string{"a", "b", "c"} {
+				status.Nodes = append(status.Nodes, client.Node{ID: variant + "1", Kind: "executor", Variant: variant, Role: "active"})
+			}
+			if isRead := cell.disputes.Load() < 0; isRead || !isMeanwhile {
+				status.Ejections = []client.Ejection{{Node: "c1", Variant: "c", Reason: "wrong"}}
+			}
+			return &client.Status{Cells: []client.CellStatus{status}}, nil
+		})
+		if !errors.Is(err, want) {
+			t.Errorf("the export gave %v, want %v", err, want)
+		}
+	}
+}
+
 func TestADisputedBackupIsKeptApartAndFailsTheExport(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "backup")
 	run := func(count int64) error {
 		cell := new(disputedCell)
 		cell.disputes.Store(count)
-		job := backup.Job{Scratch: spill.Scratch{Dir: t.TempDir()}, BytesPerSecond: 1 << 30, Progress: func(backup.Progress) {}}
-		in := &invocation{ctx: t.Context(), out: newPrinter(io.Discard, false)}
-		return export(in, job, []backup.Live{{Name: "cell-0", Source: cell}}, path, new(exportMark), disputes{before: new(client.Status)})
+		return cell.export(t, path, func(context.Context) (*client.Status, error) { return new(client.Status), nil })
 	}
 	must(0, run(1)) // a copy that was late has settled it
 	good := must(os.Stat(path))

@@ -30,3 +30,4 @@ Four writes for each drop that takes a removal, where there was one. Every user 
 ## Test
 
 `TestAUserIsWarnedOfASaveByRenameWhoseRecordIsGone`.
+`TestADropIsNotedBeforeItTakesARemoval` shows the early note.

@@ -28,3 +28,4 @@ One object and one write of the root for each batch of findings, and one more lo
 ## Test
 
 `TestASnapshotAtTheStoresPathEndsNoAlarmUntilItIsSet` and `TestABucketThatLacksTheLatestWitnessIsACopy`.
+What remains is still open as OPS16a, and `TestASnapshotMakesNoUnreadStoreClean` is expected to fail.

@@ -26,3 +26,4 @@ One sync or one more request for each `status`, and for each minute of a console
 ## Test
 
 `TestAFolderThatFailsOnlyAtTheWriteFailsItsTrial` and `TestAFullBucketThatLetsAnUploadBeginFailsItsTrial`.
+`TestATrialOfAFolderWrites` shows that a folder's whole trial includes the write.

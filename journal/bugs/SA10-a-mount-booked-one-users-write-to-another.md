@@ -27,3 +27,4 @@ One read of the log's mode when a second user comes to a draft. With a log, user
 ## Test
 
 `TestTheAuditLogHasEachUsersChangeOfASharedFile`.
+What remains is still open as SA10, and `test/known/scripts/SA10-a-mount-books-a-mapped-write-to-another` is expected to fail.

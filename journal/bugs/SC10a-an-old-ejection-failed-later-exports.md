@@ -2,7 +2,7 @@
 
 ## Who found it
 
-Independent testing of [the fix of SC10](SC10-two-false-copies-fed-an-export.md).
+Independent testing of [the narrowing of SC10](SC10-two-false-copies-feed-an-export.md).
 
 ## How it showed
 

@@ -57,6 +57,8 @@ type Cell struct {
 	TimersStopped atomic.Bool
 	// PurgeStopped keeps every round from purging, as if the purge were far behind.
 	PurgeStopped atomic.Bool
+	// Ranges has what each seat, in order, gives for any range. Without it they serve none.
+	Ranges atomic.Pointer[[wire.SeatCount]string]
 
 	t    testing.TB
 	name string
@@ -444,6 +446,12 @@ func (c *Cell) view() (*wire.View, *wire.History) {
 	view.Cells = c.cells.Load()
 	view.UnmendedLeap, view.LosslessLeap = c.leaptAt, c.lossless
 	view.Rules = uint32(c.rules)
+	if c.Ranges.Load() != nil {
+		view.Certified = c.round
+		for _, seated := range members[len(members)-len(seats):] {
+			seated.Status = &wire.Status{Phase: wire.Status_WHOLE, Applied: c.round}
+		}
+	}
 	told := proto.CloneOf(history)
 	told.Eras = c.eras
 	for _, command := range c.commands {

@@ -167,7 +167,19 @@ func (l *instance) hearMonitor() {
 	}
 }
 
+// serveRange answers for every seat. The gateway takes only the answers that echo its question to that seat.
+func (l *instance) serveRange(request *wire.RangeRequest) {
+	for i, seat := range seats {
+		r := &wire.Range{Request: request, Records: []byte(l.cell.Ranges.Load()[i])}
+		r.Statement = &wire.Statement{Digests: r.Digest()}
+		l.actor.Receive(&node.Peer{ID: seat.Executor, Kind: node.Executor, Variant: seat.Variant, Incarnation: seat.Incarnation}, &wire.Message{Body: &wire.Message_Range{Range: r}})
+	}
+}
+
 func (l *instance) handle(m *wire.Message) {
+	if request := m.GetRangeRequest(); request != nil {
+		l.serveRange(request)
+	}
 	if command := m.GetCommand(); command != nil {
 		l.actor.Receive(leader, &wire.Message{Body: &wire.Message_Outcome{Outcome: l.cell.obey(command)}})
 	}
