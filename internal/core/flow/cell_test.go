@@ -39,7 +39,7 @@ type cell struct {
 	capacity, thirdCapacity uint32
 	// Whatever the third does, it seems slowestLag behind.
 	slowestLag          node.Ticks
-	storeLag            uint64
+	storeLag, holders   uint64
 	shorthanded, twoLag bool
 	successorTrails     bool
 	// users sends their calls in each tick. With it, no call stands for several.
@@ -87,7 +87,7 @@ type call struct {
 // sent is a call in a bundle, perhaps for the second time.
 type sent struct {
 	call
-	again bool
+	again, light bool
 }
 
 // outcome is what became of the weight that each name offered, the longest that
@@ -200,9 +200,9 @@ func (c *cell) run(ticks node.Ticks, offers ...offer) outcome {
 func (g *testGateway) flush() {
 	g.Release()
 	for len(g.unsent) > 0 {
-		bundle := &wire.Bundle{Urgent: g.unsent[0].Urgent}
+		bundle := &wire.Bundle{Urgent: g.unsent[0].Urgent, Light: g.unsent[0].light}
 		count := 0
-		for ; count < len(g.unsent) && g.unsent[count].Urgent == bundle.Urgent && bundle.Cost < uint32(meta.RoundWeight/4); count++ {
+		for ; count < len(g.unsent) && g.unsent[count].Urgent == bundle.Urgent && g.unsent[count].light == bundle.Light && bundle.Cost < uint32(meta.RoundWeight/4); count++ {
 			bundle.Cost += uint32(g.unsent[count].Weight)
 		}
 		bundle.Count = uint32(count)
@@ -236,7 +236,7 @@ func (c *cell) triesAgain(k sent) bool {
 	}
 	for _, g := range c.gateways {
 		if k.from.gateway == &g.flight {
-			g.unsent = append(g.unsent, sent{k.call, true})
+			g.unsent = append(g.unsent, sent{k.call, true, k.from.IsLight()})
 		}
 	}
 	return true
@@ -324,8 +324,8 @@ func (c *cell) lag() node.Ticks {
 func (c *cell) tick() {
 	c.longestLag = max(c.longestLag, c.lag())
 	progress := Progress{
-		Proposed: uint64(c.proposed()), Committed: uint64(c.committed), Settled: uint64(c.settled), SuccessorTrails: c.successorTrails,
-		OldestOmission: c.lag(), SlowestStore: c.storeLag, Shorthanded: c.shorthanded, TwoLag: c.twoLag, Now: c.clock,
+		Proposed: uint64(c.proposed()), Committed: uint64(c.committed), Settled: uint64(c.settled),
+		OldestOmission: c.lag(), Standbys: c.storeLag, Shorthanded: c.shorthanded, Overtaxed: c.twoLag || c.successorTrails, Holders: c.holders, Now: c.clock,
 	}
 	for _, bundle := range c.gate.Tick(c.backlogs(), progress) {
 		c.calls[bundle] = slices.DeleteFunc(c.calls[bundle], c.triesAgain)
@@ -354,7 +354,6 @@ func (c *cell) elect() {
 	old := c.gate
 	c.gate = NewGate(int(c.rating))
 	c.gate.ordered, c.gate.unreleased = old.unreleased, old.unreleased
-	c.gate.floor.tickedAt = c.clock
 	for _, bundle := range old.Drain() {
 		c.gate.Admit(bundle)
 	}

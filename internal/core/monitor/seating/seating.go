@@ -1,6 +1,5 @@
-// Package seating is the part of the monitor's leader that decides who executes. It
-// has one rule: a live seat is never evicted, only overtaken by a challenger that has
-// proved itself. A holder loses its seat otherwise only to a finding, or to a long silence.
+// Package seating is the part of the monitor's leader that decides who executes. A live seat is never evicted, only
+// overtaken by a challenger that has proved itself. A holder loses its seat otherwise only to a finding, or to a long silence.
 //
 // These hold after every entry:
 //
@@ -32,7 +31,7 @@ const (
 	trustedTicks = 5 * node.Second
 	// A late holder that is catching up is spared until it has been owing for reprieveTicks, and no longer, since
 	// a liar can catch up slowly too. If its challenger or another variant has lagged as well, it has recoveryTicks
-	// from the end of that, and may stop gaining for up to falterTicks at a time.
+	// from the end of that. It may stop gaining for up to falterTicks at a time.
 	reprieveTicks = 4 * node.Second
 	recoveryTicks = 10 * node.Second
 	falterTicks   = node.Second
@@ -72,8 +71,6 @@ type draft struct {
 	entry  *wire.Control
 	places []*wire.Seat
 	now    node.Ticks
-	// slow is nil until slowMachines has found them.
-	slow []string
 }
 
 // New returns the seating for the state as it is now. Draw spreads the rotations in time.
@@ -115,10 +112,10 @@ func (s *Seating) Decide(entry *wire.Control) {
 	d.noteRestored()
 }
 
-// inTrouble reports whether a seat is vacant, or its holder is behind or holds up every round.
+// inTrouble reports whether a seat is vacant, or its holder is behind or holds up the cell.
 func (d *draft) inTrouble(seat int) bool {
 	holder := d.places[seat]
-	return holder.Empty() || d.judge.Standing(holder).Lapses() || holder == d.state.Seats[seat] && d.judge.Blocks(seat)
+	return holder.Empty() || d.judge.Standing(holder).Lapses() || d.holdsUp(holder) || holder == d.state.Seats[seat] && d.judge.Blocks(seat)
 }
 
 // changeHolder applies the first row that fits a seat.
@@ -127,16 +124,12 @@ func (d *draft) changeHolder(seat int) {
 	standing := d.judge.Standing(holder)
 	replacement := d.replacement(seat)
 	switch {
-	case standing.Late() && replacement != nil && d.stillStarting(holder, replacement):
 	case holder.Empty() && replacement != nil:
 		d.promote(seat, replacement)
 	case standing.Late() && replacement != nil && d.outdoes(replacement, standing):
-		late := d.lateness(holder, wire.Ejection_LATE, fmt.Sprintf("owed %s, and %s overtook it", standing.Owes, replacement.Executor))
-		if standing.Slow() && d.census.Hears(holder.Executor) || d.census.Opening(holder.Executor) {
-			late.Instance = 0 // a restart would mend nothing, and cost a starved cell a standby
-		}
-		d.eject(late)
-		d.promote(seat, replacement)
+		d.overtake(seat, replacement, "owed "+standing.Owes)
+	case d.holdsUp(holder) && replacement != nil && d.frees(replacement, holder):
+		d.overtake(seat, replacement, "held the cell up from a slow machine")
 	case replacement != nil && d.entry.Retire == "" && d.succeeds(seat, replacement):
 		d.retire(holder)
 		d.promote(seat, replacement)
@@ -146,6 +139,16 @@ func (d *draft) changeHolder(seat int) {
 	}
 }
 
+func (d *draft) overtake(seat int, replacement *wire.Seat, fault string) {
+	holder := d.places[seat]
+	late := d.lateness(holder, wire.Ejection_LATE, fmt.Sprintf("%s, and %s overtook it", fault, replacement.Executor))
+	if !d.judge.Standing(holder).Stuck && d.census.Hears(holder.Executor) || d.census.Opening(holder.Executor) {
+		late.Instance = 0 // a restart would mend nothing, and cost it its cache
+	}
+	d.eject(late)
+	d.promote(seat, replacement)
+}
+
 // outdoes reports whether a ready challenger has shown that it is better than a late holder.
 func (d *draft) outdoes(challenger *wire.Seat, holder judge.Standing) bool {
 	standing := d.judge.Standing(challenger)
@@ -153,26 +156,22 @@ func (d *draft) outdoes(challenger *wire.Seat, holder judge.Standing) bool {
 		// One that has only just been proved has not had the time to fall behind with anything.
 		return d.now-standing.ProvedAt >= judge.BehindTicks
 	}
-	reprieved := holder.Gains && d.now-holder.OwingSince < reprieveTicks
 	// The load is lowered when two variants lag, so a rival that keeps the pace afterwards has shown little.
-	recovers := d.judge.Within(recoveryTicks, max(standing.LaggedAt, holder.TwoLaggedAt)) && d.judge.Within(falterTicks, holder.GainedAt)
-	return standing.KeepsPace && !reprieved && !recovers
+	hasTime := d.now-holder.OwingSince < reprieveTicks || d.judge.Within(recoveryTicks, max(standing.LaggedAt, holder.TwoLaggedAt))
+	return standing.KeepsPace && !(hasTime && d.judge.Within(falterTicks, holder.GainedAt))
 }
 
-// isNoBetter reports whether a challenger has failed its trial against a late holder that still votes.
-func (d *draft) isNoBetter(challenger *wire.Seat, seat int) bool {
+// isPromising reports whether a challenger is ready, and has not failed its trial against a late holder that still votes.
+func (d *draft) isPromising(challenger *wire.Seat, seat int) bool {
 	holder := d.judge.Standing(d.places[seat])
-	return holder.Late() && !holder.Hung() && d.judge.Standing(challenger).Lags
+	return d.ready(challenger) && (!holder.Late() || holder.Hung() || !d.judge.Standing(challenger).Lags)
 }
 
 // replacement returns the challenger that may take a seat now, or nil. One that
 // another seat no longer needs will do as well as the seat's own.
 func (d *draft) replacement(seat int) (replacement *wire.Seat) {
 	for _, challenger := range d.places[wire.SeatCount:] {
-		if !d.judge.Standing(challenger).Ready() || !d.judge.Present(challenger.Executor) || !d.allows(seat, challenger.Variant) {
-			continue
-		}
-		if d.isNoBetter(challenger, seat) {
+		if !d.isPromising(challenger, seat) || !d.judge.Present(challenger.Executor) || !d.allows(seat, challenger.Variant) {
 			continue
 		}
 		own := int(challenger.Challenges)
