@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"net/url"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -318,6 +319,18 @@ func TestAFullBucketThatLetsAnUploadBeginFailsItsTrial(t *testing.T) {
 	}
 }
 
+// The folder has its marker and room, so only a write meets the file that stands where it would go.
+func TestATrialOfAFolderWrites(t *testing.T) {
+	where := t.TempDir()
+	a := newArchive(t, where)
+	must(new(blob.Trial).TrySaving(t.Context(), a.client))
+	probes := must(filepath.Glob(where + "/*/00"))[0]
+	must(0, os.Remove(probes))
+	must(0, os.WriteFile(probes, nil, 0o600))
+	_, err := new(blob.Trial).TrySaving(t.Context(), a.client)
+	a.fails(err, blob.ErrTakesNoSaves, "a folder that takes no write")
+}
+
 func TestABucketThatLacksTheLatestWitnessIsACopy(t *testing.T) {
 	a, b := newArchive(t, t.TempDir()), newFakeBucket(t)
 	must(0, a.trust(b.where))
@@ -330,4 +343,19 @@ func TestABucketThatLacksTheLatestWitnessIsACopy(t *testing.T) {
 	if s.Locate(t.Context()); !s.IsCopy() {
 		t.Error("an older copy passes for the bucket")
 	}
+}
+
+func TestTrialsOfABucketFollowWhetherItIsACopy(t *testing.T) {
+	a, b := newArchive(t, t.TempDir()), newFakeBucket(t)
+	must(0, a.trust(b.where))
+	must(0, must(blob.Open(t.Context(), a.client, "")).LeaveWitness(t.Context()))
+	b.refuseIf(http.StatusNotFound, "NoSuchKey", func(r *http.Request) bool { return strings.Contains(r.URL.Path, "/witness-") })
+	var trial blob.Trial
+	_, err := trial.TrySaving(t.Context(), a.client)
+	if err == nil {
+		t.Error("a bucket that was rolled back passes its trial")
+	}
+	must(0, a.trust(b.where))
+	_, err = trial.TrySaving(t.Context(), a.client)
+	a.fails(err, nil, "a trial once it has been set")
 }
