@@ -51,6 +51,8 @@ The scripts ran on real processes, on eight cores of a machine that was otherwis
 
 F2g's test in the simulator set its rating after the leader had read it, and so ran at 10,000 instead of 32,000. At the right rating, a healthy executor lost its seat in 13 of 16 cells before, and in 3 of 16 after, with the changes to seating.
 Averaging the third vote's pace over four delays instead of one took that from 6 to 3. Believing a shortfall for 20 delays instead of 8 showed no gain by itself.
+Nor did stopping that belief's clock while the window is full: the same 3 of 20 cells failed, so it was left out.
+`TestACellThatCannotKeepUpStaysWhole/unequal_seats` still failed once, at a load average of 400 and with syncs of up to 0.4 s. Its log shows a shortfall that was found, lapsed after 2 s, and was not found again.
 
 ## What it costs, and what remains
 
