@@ -15,6 +15,7 @@ A stall may count only for the rounds that were dated before it.
 
 The stamp's lead over proven time grows with that shared delay. Proven time is as before, so leases still end only by two monitors' clocks.
 A file settles by the stamp. With a right clock on the leader, that gains no more than the grace. A wrong one can gain up to the lead, as it could where monitors answer late, and only while another monitor has seen stalls too.
+That is open as N6a. Without the longer lead, lease time would crawl among slow monitors again, and a cap on it would only lessen the gain.
 
 **What was wrong at first.** A round that closed between the end of a stall and the next tick had the old stamp, so the stall was lost. With stops of 200 ms, simulated lease time still ran at 16 to 30%. Such a round now waits for that tick, once, and it runs at over 75%.
 

@@ -85,6 +85,16 @@ func TestSlownessThatAllMonitorsShareMovesNoLead(t *testing.T) {
 	})
 }
 
+// On crowded processors a leader misses several times the ticks that its followers do, whichever monitor it is.
+func TestACrowdThatCostsTheLeaderMostMovesNoLead(t *testing.T) {
+	stage(t, func(c cast) {
+		const span = 8 * time.Second
+		c.keepStopping(beat{60 * time.Millisecond, 40 * time.Millisecond}, span, just(c.leader))
+		c.keepStopping(beat{15 * time.Millisecond, 85 * time.Millisecond}, span, just(c.forgetful, c.stale))
+		c.expectTheSameLeader(span + 3*time.Second)
+	})
+}
+
 // Each has a quota of processor time that is enough for a follower.
 func TestTheLeadSettlesIfEveryMonitorIsSlowOnlyWhileItLeads(t *testing.T) {
 	stage(t, func(c cast) {

@@ -126,6 +126,9 @@ func (t *Table) Tick(c Condition, seats []*wire.Seat) (due []string) {
 	}
 	others := t.gatewaysAndExecutors()
 	slowness := t.record.expect(t.slowness(), t.stalls.now, c.Leads)
+	if !c.Leads {
+		slowness = max(slowness, t.sharedSlowness())
+	}
 	own := &wire.Fitness{DiskWait: int64(c.DiskWait), Abstains: c.Abstains, Slowness: int64(slowness), Delay: int64(c.Delay)}
 	for _, id := range others {
 		echoedAt, echoed := t.echoedAt[id]

@@ -16,6 +16,8 @@ const (
 	tripsPerRequest = 2
 	// slowMargin is how much slower than another a monitor must be for that to be a defect.
 	slowMargin = stallWindow / 4
+	// A leader does more than a follower, and misses up to about so many times the ticks on processors that are as crowded.
+	leadersShare = 8
 
 	// A machine that is quick enough for a follower may be too slow for a leader. So one that was slow when it lost the lead is held
 	// to that, for a time that grows by heldFactor if it recurs. The lead then settles even if none can bear it.
@@ -109,6 +111,16 @@ func (t *Table) slowness() node.Ticks {
 		slowness += tripsPerRequest * waits[needed-1]
 	}
 	return slowness
+}
+
+// sharedSlowness is how much of a slow leader's slowness this follower would have in its place, to judge by the ticks that it misses too.
+func (t *Table) sharedSlowness() node.Ticks {
+	for _, m := range t.monitors {
+		if leaders := node.Ticks(m.report.GetSlowness()); m.report.GetHeadway() != nil && leaders >= slowMargin {
+			return min(leaders, leadersShare*t.stalls.missed())
+		}
+	}
+	return 0
 }
 
 // IsSlow reports whether a monitor is much slower than another that can vote.
