@@ -22,6 +22,6 @@ Those gaps were exponential, so two pauses can follow so closely that they are o
 To compare with the challenger alone was rejected on paper: with pauses at random, the difference of two records soon passes any bound that a liar may be given.
 
 **Cost.** While most executors stall, a liar that lapses in fits keeps its seat longer: under 12 s beside the pauses above. One that stays behind is overtaken as before.
-A monitor that was itself cut off has seen everybody silent, and excuses up to 6 s more for a while.
+The excuse at first outlasted the stalls, which was [TS6](TS6-past-pauses-sheltered-a-liar.md).
 
 **Tests.** `control.TestExecutorsThatArePausedAlikeEjectNobody`, `TestTheOthersPausesAreNoLastingShelter` and `TestALiarsOwnPausesAreNoExcuse`.

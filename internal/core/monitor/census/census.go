@@ -18,6 +18,8 @@ const heardTicks = node.Second
 type Census struct {
 	ticks node.Ticks
 	nodes map[string]*Entry
+	// heardAt is when any executor was last heard, and resumedAt when that last ended a stall of them all.
+	heardAt, resumedAt node.Ticks
 }
 
 // Entry is the latest news of one node. Any of its pointers may be nil.
@@ -46,6 +48,7 @@ type Entry struct {
 	// A warden has a punctuality, and its nodes its delay. See pace.go.
 	punctuality    punctuality
 	delay, stalled time.Duration
+	stalledAt      node.Ticks
 }
 
 // IsLinkedInPlace is Linked, unless the link is still that of the copy on a machine which the node has left.
@@ -89,7 +92,7 @@ func (c *Census) Hear(from *node.Peer, status *wire.Status) {
 	if status.Applied != e.Status.GetApplied() {
 		e.advancedAt = c.ticks
 	}
-	e.noteStall(status, c.ticks)
+	c.noteStall(e, status)
 	e.Peer = from
 	e.Status = status
 	e.heardAt = c.ticks

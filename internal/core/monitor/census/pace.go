@@ -64,11 +64,18 @@ func (c *Census) MachineDelay(id string) time.Duration {
 }
 
 // noteStall charges a silence once it has ended, so that an executor which stays away adds nothing. To open a store is a stall too.
-func (e *Entry) noteStall(status *wire.Status, now node.Ticks) {
-	silence := min(now-e.heardAt, longestStall)
+// A silence of all at once is none, since it puts nobody behind.
+func (c *Census) noteStall(e *Entry, status *wire.Status) {
+	now := c.ticks
+	if now-c.heardAt >= StallTicks {
+		c.resumedAt = now
+	}
+	c.heardAt = now
+	silence := min(now-max(e.heardAt, c.resumedAt), longestStall)
 	e.stalled -= e.stalled * time.Duration(min(now-e.heardAt, stallMemory)) / time.Duration(stallMemory)
 	if e.Status != nil && (silence >= StallTicks || status.Opening != nil) {
 		e.stalled += silence.Duration()
+		e.stalledAt = now
 	}
 }
 
@@ -78,4 +85,10 @@ func (c *Census) Stalled(id string) node.Ticks {
 		return 0
 	}
 	return node.Ticks(c.Of(id).stalled / node.Tick)
+}
+
+// StalledWithin reports whether a stall of an executor has ended within so many ticks.
+func (c *Census) StalledWithin(id string, ticks node.Ticks) bool {
+	e := c.Of(id)
+	return e.stalled > 0 && c.ticks-e.stalledAt < ticks
 }

@@ -60,6 +60,26 @@ func TestTheOthersPausesAreNoLastingShelter(t *testing.T) {
 	}
 }
 
+func TestPausesOfAllAtOnceAreNoShelter(t *testing.T) {
+	c := nineExecutors()
+	for range 3 {
+		c.obey(t, "*: become hung", "run 1500ms", "*: become honest", "run 300ms")
+	}
+	c.obey(t, "c: turn lurching", "run 3s")
+	if c.state.Holds("c1") || len(c.state.Ejections) != 1 {
+		t.Errorf("%s, after %v", c.status(), c.state.Ejections)
+	}
+}
+
+func TestPausesThatAreOverAreNoLastingShelter(t *testing.T) {
+	c := nineExecutors()
+	c.runPausing(60*node.Second, 7*node.Tenth, func() node.Ticks { return 23 * node.Tenth })
+	c.obey(t, "*: become honest", "c: turn lurching", "run 6s")
+	if c.state.Holds("c1") || len(c.state.Ejections) != 1 {
+		t.Errorf("%s, after %v", c.status(), c.state.Ejections)
+	}
+}
+
 func TestALiarsOwnPausesAreNoExcuse(t *testing.T) {
 	c := loadedCell("a1", "b1", "c1", "d1", "c2", "c3", "c4", "c5")
 	for range 20 {

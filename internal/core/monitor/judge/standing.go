@@ -22,6 +22,9 @@ const (
 	forgiveEvery = 10
 	// A holder's lapses are excused for stallFactor times as long as other executors have stalled. It must also catch up after each.
 	stallFactor = 3
+	// Once none of them has stalled for calmTicks, at most calmStalls count, or a liar could shelter behind trouble that is over.
+	calmTicks  = 4 * node.Second
+	calmStalls = node.Second
 	// dragTicks is the time over which a drag is averaged.
 	dragTicks = 5 * node.Second
 )
@@ -212,7 +215,7 @@ func (j *Judge) charge(t *tenure) {
 	// One lapse that lasts has no excuse, unless its store is opening.
 	t.excused = 0
 	if j.now-t.behindSince < LateTicks-BehindTicks && t.Silence < LateTicks || j.census.Opening(t.Executor) {
-		t.excused = stallFactor * j.usualStalls(t.Variant)
+		t.excused = stallFactor * j.usualStalls(t)
 	}
 	t.OverdueTicks = min(t.OverdueTicks+min(j.now-t.behindAt, BehindTicks), LateTicks+t.grace+t.excused)
 	t.behindAt = j.now
