@@ -239,3 +239,14 @@ The host withheld a fifth or more of the processor time in most runs, so the wai
 | `leases` | 576fedfd | 741, 74, 26 | 45, 24, 12 | 16.3, 16.3, 14.4 | 27%, 20%, 0.2% |
 
 The 815 ms came on a quiet host, and is not traced. Single stalls of that size were seen before these fixes, but the changed pacing of the logs and stores (DSK7) is not ruled out.
+
+## The redesign for slow machines, against the first version
+
+1d15d76 and 4d03f6f0 ran alternately on 32 cores, with `ledgerline-lab run workloads/leases.json --seed N --duration 35 --no-verify` and the seeds 9301 to 9303. No run had a refusal, an unknown outcome, a wrong answer or a false ejection.
+
+| Commit | Worst window, ms | Median read | Median write | To three votes | Cores | Withheld, % |
+|---|---|---|---|---|---|---|
+| 1d15d76 | 25, 20, 35 | 9.0, 8.3, 8.3 | 8.9, 8.2, 8.1 | 390, 253, 246 | 15.7, 15.9, 15.3 | 1.9, 0.1, 0.1 |
+| 4d03f6f0 | 19, 18, 19 | 4.4, 4.2, 4.2 | 8.1, 7.6, 7.6 | 215, 196, 277 | 19.6, 19.2, 19.3 | 0.1, 0.0, 0.0 |
+
+The aim of 10 ms is missed. [What stands in the way](a-beat-that-follows-the-cell.md#what-stands-in-the-way) has the measurements.

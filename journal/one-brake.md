@@ -62,3 +62,11 @@ Nor did stopping that belief's clock while the window is full: the same 3 of 20 
 - **J56 and J80 are open** ([why](bugs/J80-slow-or-lying.md)). So is F2g: with syncs of 0.1 s the seats finish work in lumps, and the window takes a lump for nearly three times their pace.
 - **A lagging liar and a slow machine together can still have a load within the rating refused**, if the liar's only challenger is on that machine and it is not measured slow. A third witness would rule that out, and take over 4 s to find.
 - A seat's executors that lag on one machine never lower the load while another machine has a copy. If that copy is never named, the third vote stays away.
+
+## What a second reader found weaker
+
+- **The belief that two variants lag has no budget.** Two at four fifths of the speed kept a seat overtaxed for 92 s of 120. `TestBeliefInAMomentOfTwoVariantsLagMustBeEarnedBack` shows only that the gate keeps no belief of its own. No test has the judge and the gate together against a liar that repeats this.
+- **A lone seat that cannot do the rating is no longer waited for**, in an overload or under a slow leader. The old tests' scenes allowed it a lag of 100 ticks, and now give 1,600 to 5,500. It is overtaken instead.
+- **A lying successor can hold a cell to 22% of its rating** in the old test's scene, which demanded 25. Only an honest successor is tested now.
+- **A machine whose executors alone are slow raises no alarm.** It is still avoided.
+- **The real processes' scripts of LIM1 to LIM11, REC4 and SIZ6 left `test/known`**, and their successors are rigs and simulations. None covers the gateway's count of queued handshakes.

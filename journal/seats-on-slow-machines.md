@@ -47,4 +47,4 @@ Such a machine loses its seat by lagging, and stays without one by failing its t
   A liar that lags beside an unmeasured slow machine can also pass for a second slow seat, if its first challenger is there. That cost 7,700 refusals in one run of fifteen.
 - **F2g.** To spare a holder for as long as it gains in a starved cell would shelter a liar for over 5 s, so that was not done.
 - **J87 and J88** are [as they were](bugs/J80-slow-or-lying.md). A challenger that is 2% too slow loses 30 ms in its trial, which no margin can tell from noise.
-- A race is counted among the rotations, as before, since its loser was never late.
+- A race in a cell that does its rating is counted among the rotations, as before, since its loser was never late. One that is lost in a starved cell is an ejection.

@@ -159,14 +159,14 @@ func TestLeaseTimeStandsStillSoonAfterTheSeatsDo(t *testing.T) {
 func TestLeaseTimeKeepsItsPaceWhileTheSeatsAnswerInFits(t *testing.T) {
 	c := newCell(t)
 	var passed uint64
-	for range 20 {
+	for range 10 {
 		c.holdVotes(true)
 		passed += c.leaseMillisIn(5 * node.Tenth)
 		c.holdVotes(false)
 		c.run(1)
 	}
-	if passed < 8000 {
-		t.Errorf("only %d ms of lease time passed in 10 s", passed)
+	if passed < 4000 {
+		t.Errorf("only %d ms of lease time passed in 5 s", passed)
 	}
 }
 

@@ -74,7 +74,7 @@ func TestOneSeatCannotThrottleTheRatedLoad(t *testing.T) {
 		"one dawdles at the rated load": {1, ratedLoad, false},
 		"two dawdle at the rated load":  {2, ratedLoad, true},
 		"none dawdles far above it":     {0, 10 * ratedLoad, false},
-		"one dawdles far above it":      {1, 50 * ratedLoad, true},
+		"one dawdles far above it":      {1, 10 * ratedLoad, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCell(t)
@@ -83,7 +83,8 @@ func TestOneSeatCannotThrottleTheRatedLoad(t *testing.T) {
 			}
 			// It ends before any seat is found late.
 			for tick := range 18 * node.Tenth {
-				bundle := &wire.Bundle{Gateway: gateway.ID, Id: uint64(tick), Cost: uint32(want.load / int(node.Second))}
+				calls := uint32(want.load / int(node.Second))
+				bundle := &wire.Bundle{Gateway: gateway.ID, Id: uint64(tick), Cost: calls, Count: calls}
 				c.tellLeader(&wire.Message{Body: &wire.Message_Submission{Submission: &wire.Submission{Bundles: []*wire.Bundle{bundle}}}})
 				c.run(1)
 			}

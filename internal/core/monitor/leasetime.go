@@ -24,12 +24,21 @@ type lull struct {
 	length node.Ticks
 	// longest and usual are the two longest that have lately ended. One pause says nothing of the next.
 	longest, usual node.Ticks
+	// fitEndedAt is the end of the last that stopped lease time, and had nothing refused.
+	fitEndedAt node.Ticks
 }
 
 func (u *lull) follow(length, now node.Ticks) {
 	if length < u.length {
 		ended := min(u.length, deadlockTicks)
 		u.longest, u.usual = max(u.longest, ended), max(u.usual, min(u.longest, ended))
+		if ended > outageTicks && ended < deadlockTicks {
+			u.fitEndedAt = now
+		}
+	}
+	// One that follows it at once is the second.
+	if length == outageTicks && now-u.fitEndedAt < 2*outageTicks {
+		u.usual = u.longest
 	}
 	if now%lullMemory == 0 && length <= outageTicks {
 		u.longest, u.usual = max(u.longest-1, 0), max(u.usual-1, 0)

@@ -48,7 +48,7 @@ func TestOnlyAnotherVariantsSuccessorIsWaitedForAndNotForLong(t *testing.T) {
 		c := loadedCell("a1", "b1", "c1", successor)
 		c.setSpeed(fullLoad/2, successor)
 		c.obey(t, "c1: crash", "round")
-		waited := c.overtaxedFor(21*node.Second) > 0
+		waited := c.overtaxedFor(15*node.Second) > 0
 		if waited != want || c.judge.Overtaxed() {
 			t.Errorf("%s was waited for: %v, and still is: %v", successor, waited, c.judge.Overtaxed())
 		}

@@ -124,11 +124,11 @@ func TestAStarvedCellRacesTheChallengerThatItHas(t *testing.T) {
 
 // The brake keeps both from falling behind, and the warden shows nothing.
 func TestAStarvedCellMovesEachSeatThatTrailsAndNoneToItsEqual(t *testing.T) {
-	for trailing, moves := range map[string]uint64{"b1 c1": 2, "c": 0, "*": 0} {
+	for trailing, moves := range map[string]int{"b1 c1": 2, "c": 0, "*": 0} {
 		c := spread("a1@p b1@q c1@r a2@s b2@t c2@u")
 		c.obey(t, "run 2s", trailing+": become trailing", "starve", "run 7s")
-		if c.state.Counters.Rotations != moves || len(c.state.Ejections) > 0 {
-			t.Errorf("while %s trail, there were %d moves: %s", trailing, c.state.Counters.Rotations, c.status())
+		if len(c.state.Ejections) != moves || c.state.Counters.Rotations > 0 {
+			t.Errorf("while %s trail, there were %d ejections: %s", trailing, len(c.state.Ejections), c.status())
 		}
 	}
 }

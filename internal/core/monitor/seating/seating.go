@@ -130,6 +130,8 @@ func (d *draft) changeHolder(seat int) {
 		d.overtake(seat, replacement, "owed "+standing.Owes)
 	case d.holdsUp(holder) && replacement != nil && d.frees(replacement, holder):
 		d.overtake(seat, replacement, "held the cell up from a slow machine")
+	case replacement != nil && d.orders.concerns(holder) && d.orders.purpose == race && d.judge.Starved() && d.succeeds(seat, replacement):
+		d.overtake(seat, replacement, "trailed in a starved cell")
 	case replacement != nil && d.entry.Retire == "" && d.succeeds(seat, replacement):
 		d.retire(holder)
 		d.promote(seat, replacement)
