@@ -232,3 +232,12 @@ The tests that had changed since fdd81a9d were repeated. Those of earlier change
 - `TestVaultsAndQuotasOnARealCell` failed once at a load average of 400: its mount was still in use after SIGTERM. The cause is not known, and 20 repeats passed.
 - One whole run at a load average of 300 to 400 had 20 failures. Three causes were real, and are mended. The rest look like starvation, which is not proved.
 - `sim.TestClientsSeeAnElectionOnlyAsAWait/hung_disk` is 6 ms over its limit with seed 36 of 40, before and after [the fix of elections](bugs/a-candidate-threw-away-a-won-election.md). CI runs seeds 0 to 2.
+
+## A disk that hung after a hiccup
+
+`sim.TestClientsSeeAnElectionOnlyAsAWait/hung_disk` failed with seed 1 on 4d03f6f0: a request waited for 325 ms, where 308 are allowed. The other 39 of 40 seeds passed.
+One simulated sync in 200 takes up to twenty times as long. The leader's had begun such a one 58 ms before the fault, and it ended 56 ms after, with a commit. Only the next sync hung, and the followers rightly counted from that commit.
+So the test's scene had two stalls in a row, and the request had waited through part of the first before there was any fault.
+
+Sending the leader's headway as soon as a halt begins gained 5 ms, and was left out. To count from the oldest entry that is owed would make two hiccups of a sound leader cost an election.
+The test now hangs the disk when no such sync is under way. Its limit and seeds are the same, and so is the scene wherever there was none.

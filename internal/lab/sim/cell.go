@@ -48,6 +48,8 @@ type site struct {
 	successor *site
 	// faults hold for every instance, until the storm lifts them.
 	faults []fault.Setting
+	// hiccupEnds is when its disk's last unusually long operation does.
+	hiccupEnds time.Duration
 	// reports are those that a warden has from the monitors.
 	reports disposal.Reports
 	// view is the last that a warden has had, at viewAt.

@@ -113,6 +113,11 @@ func TestClientsSeeAnElectionOnlyAsAWait(t *testing.T) {
 			stage(t, func(c cast) {
 				c.runUntil(c.now + timeout.Probation.Duration())
 				c.untilAWriteIsInFlight(c.between(0, 2*node.Tick))
+				// A sync that is under way ends before the disk hangs. The limit is for one stall, and not for two in a row.
+				for name == "hung disk" && c.broken == nil && c.now < c.leader.hiccupEnds {
+					c.runUntil(c.leader.hiccupEnds + 100*time.Millisecond)
+					c.untilAWriteIsInFlight(c.between(0, 2*node.Tick))
+				}
 				before, term := c.gatewayErrors(), c.oracle.view.Term
 				harm(c)
 				wait := c.longestWait(3 * time.Second)

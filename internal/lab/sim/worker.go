@@ -97,7 +97,11 @@ func (w *world) sleep(span time.Duration) {
 // writes its files in the background.
 func (w *world) awaitDisk(op simdisk.Op, name string) error {
 	if op != simdisk.Write && !strings.HasPrefix(name, storeDir+"/") {
-		w.sleep(w.about(w.pace.sync))
+		takes := w.about(w.pace.sync)
+		if k := w.working; k != nil && takes > w.pace.sync {
+			k.p.site.hiccupEnds = max(k.p.site.hiccupEnds, w.now+takes)
+		}
+		w.sleep(takes)
 	}
 	if k := w.working; k != nil && op == simdisk.Sync && k.p.site.syncTakes > 0 {
 		w.sleep(k.p.site.syncTakes)
