@@ -70,3 +70,5 @@ Nor did stopping that belief's clock while the window is full: the same 3 of 20 
 - **A lying successor can hold a cell to 22% of its rating** in the old test's scene, which demanded 25. Only an honest successor is tested now.
 - **A machine whose executors alone are slow raises no alarm.** It is still avoided.
 - **The real processes' scripts of LIM1 to LIM11, REC4 and SIZ6 left `test/known`**, and their successors are rigs and simulations. None covers the gateway's count of queued handshakes.
+
+`TestOneSeatCannotThrottleTheRatedLoad` now gives its bundles a count of calls, as a gateway does. The brake takes the mix from that, and without it assumes the heaviest.

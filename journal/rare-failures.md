@@ -240,4 +240,4 @@ One simulated sync in 200 takes up to twenty times as long. The leader's had beg
 So the test's scene had two stalls in a row, and the request had waited through part of the first before there was any fault.
 
 Sending the leader's headway as soon as a halt begins gained 5 ms, and was left out. To count from the oldest entry that is owed would make two hiccups of a sound leader cost an election.
-The test now hangs the disk when no such sync is under way. Its limit and seeds are the same, and so is the scene wherever there was none.
+The test keeps its scene, limit and seeds. Where such a sync is under way, it counts waits from the fault. A second reader proposed that, having found it less strict to put the fault off. Seed 36 above was not traced.

@@ -17,7 +17,7 @@ In a full cell on shared hosts, a seat that could do three quarters of the load 
 | A starved cell races a trailing holder on another machine at once, for 1.5 s. | With two seats a little too slow, the second moved 2 s after the first. It was never behind. |
 | Two lagging seats on one machine show that it is slow, in a starved cell. | With the final brake and each machine at a third or a seventh in turn: no refusal in 10 runs. With only the race in its place, 9 had up to 44,000. |
 | No rival comes from a machine that was too slow and has just been tried again. | With a lagging liar beside a slow machine, and a newer brake as well: 7.5 s without three votes became 4.7. |
-| An overtaken holder keeps its process unless something that it owes stands still. | Not measured. It used to be killed for any late digest or reply. |
+| An overtaken holder keeps its process unless something that it owes stands still. | **Taken out.** One that withheld all its replies kept its process too, which `TestActiveIsReplaced` showed. So a holder that votes in time and owes something else is still restarted. |
 
 Gone are the rules that called a machine slow by the variants of its ejections, the moves away from such a machine, the rule for holders that reopen, and the sign of two laggards for load control.
 The aim of fewer constants was missed: six went and twelve came, five of them for the measuring, which did not exist.

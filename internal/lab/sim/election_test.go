@@ -29,12 +29,14 @@ func (c cast) untilAWriteIsInFlight(later time.Duration) {
 }
 
 // longestWait lets time pass, and returns the longest that a client has waited for one attempt.
-func (c cast) longestWait(span time.Duration) (longest time.Duration) {
+func (c cast) longestWait(span time.Duration) time.Duration { return c.longestWaitSince(0, span) }
+
+func (c cast) longestWaitSince(since, span time.Duration) (longest time.Duration) {
 	for end := c.now + span; c.broken == nil && c.now < end; {
 		c.runUntil(c.now + time.Millisecond)
 		for _, client := range c.clients {
 			if client.waiting != nil {
-				longest = max(longest, c.now-client.waiting.sentAt)
+				longest = max(longest, c.now-max(client.waiting.sentAt, since))
 			}
 		}
 	}
@@ -113,14 +115,14 @@ func TestClientsSeeAnElectionOnlyAsAWait(t *testing.T) {
 			stage(t, func(c cast) {
 				c.runUntil(c.now + timeout.Probation.Duration())
 				c.untilAWriteIsInFlight(c.between(0, 2*node.Tick))
-				// A sync that is under way ends before the disk hangs. The limit is for one stall, and not for two in a row.
-				for name == "hung disk" && c.broken == nil && c.now < c.leader.hiccupEnds {
-					c.runUntil(c.leader.hiccupEnds + 100*time.Millisecond)
-					c.untilAWriteIsInFlight(c.between(0, 2*node.Tick))
-				}
 				before, term := c.gatewayErrors(), c.oracle.view.Term
+				// A sync that is under way ends before the disk hangs. What it cost before the fault is not the election's.
+				var since time.Duration
+				if name == "hung disk" && c.now < c.leader.hiccupEnds {
+					since = c.now
+				}
 				harm(c)
-				wait := c.longestWait(3 * time.Second)
+				wait := c.longestWaitSince(since, 3*time.Second)
 				if limit := 200*time.Millisecond + 30*(c.pace.message+c.pace.job) + 15*c.pace.sync; wait > limit {
 					c.violate(Serves, "a request waited for %v, which is over %v", wait, limit)
 				}

@@ -130,6 +130,11 @@ func TestAStarvedCellMovesEachSeatThatTrailsAndNoneToItsEqual(t *testing.T) {
 		if len(c.state.Ejections) != moves || c.state.Counters.Rotations > 0 {
 			t.Errorf("while %s trail, there were %d ejections: %s", trailing, len(c.state.Ejections), c.status())
 		}
+		for _, e := range c.state.Ejections {
+			if e.Executor != "b1" && e.Executor != "c1" || e.Reason != wire.Ejection_LATE || e.Instance != 0 {
+				t.Errorf("while %s trail: %v", trailing, e)
+			}
+		}
 	}
 }
 

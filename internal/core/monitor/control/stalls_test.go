@@ -90,15 +90,3 @@ func TestALiarsOwnPausesAreNoExcuse(t *testing.T) {
 		t.Error(c.status())
 	}
 }
-
-func TestAHolderThatIsOnlySlowWithItsRepliesKeepsItsProcess(t *testing.T) {
-	c := loadedCell("a1", "b1", "c1", "d1")
-	c.obey(t, "ask-always", "c1: become no-replies", "run 700ms")
-	for range 3 * node.Second / roundTicks {
-		c.puppet("c1").unanswered++
-		c.run(roundTicks)
-	}
-	if !c.state.Holds("d1") || c.state.DirectiveOf("c1").GetTerminated() != 0 {
-		t.Errorf("%s, after %v", c.status(), c.state.Ejections)
-	}
-}

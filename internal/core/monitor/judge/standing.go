@@ -83,8 +83,6 @@ type Standing struct {
 	grace node.Ticks
 	// excused are the overdue ticks that are no more than the other executors' stalls explain.
 	excused node.Ticks
-	// Stuck says that it is hung, or that it votes in time and yet something else that it owes has stood still for as long.
-	Stuck bool
 }
 
 // Ready reports whether a challenger may take a seat.
@@ -104,6 +102,9 @@ func (s Standing) Hung() bool { return s.Silence >= hungTicks }
 // Slow reports whether it is behind with votes that still come.
 func (s Standing) Slow() bool { return s.Owes == obligationNames[0] && !s.Hung() }
 
+// Stuck reports whether it is hung, or votes in time and owes something else. Less load would mend neither.
+func (s Standing) Stuck() bool { return s.Hung() || s.Behind && !s.Slow() }
+
 // tenure is what this leader has seen of one executor since it was named. It goes with it into a seat.
 type tenure struct {
 	*wire.Seat
@@ -120,9 +121,7 @@ type tenure struct {
 	// behindAt is the last tick in which it was behind. The time up to then is in its overdue ticks.
 	// It had been behind without a break from behindSince.
 	behindAt, behindSince node.Ticks
-	// moved has what it has delivered of each obligation, and when that last changed or was enough.
-	moved [len(obligationNames)]mark
-	pace  pace
+	pace                  pace
 	// provedFor is how long it had been proved when this monitor's last term ended.
 	provedFor node.Ticks
 }
@@ -174,17 +173,12 @@ func (j *Judge) reckon(t *tenure, owed Obligations) {
 
 	t.Owes = ""
 	t.omissionAge = 0
-	t.Stuck = false
 	var ages [len(obligationNames)]node.Ticks
 	for obligation, name := range obligationNames {
 		ages[obligation] = t.omissions[obligation].age(delivered[obligation], due[obligation], j.now)
 		if obligation == 0 && !t.Started && t.voted < due[0] {
 			ages[0] = max(ages[0], t.Silence) // it may have begun in the last term
 		}
-		if delivered[obligation] >= due[obligation] || delivered[obligation] != t.moved[obligation].number {
-			t.moved[obligation] = mark{delivered[obligation], j.now}
-		}
-		t.Stuck = t.Stuck || j.now-t.moved[obligation].at >= hungTicks
 		t.omissionAge = max(t.omissionAge, ages[obligation])
 		if t.omissionAge >= BehindTicks && t.Owes == "" {
 			t.Owes = name
@@ -197,7 +191,6 @@ func (j *Judge) reckon(t *tenure, owed Obligations) {
 	case due[0] > 0: // nothing is due until a round of this term has settled
 		t.Silence = 0
 	}
-	t.Stuck = t.Stuck && !t.Slow() || t.Hung()
 	j.followPace(t)
 }
 
