@@ -151,7 +151,8 @@ func (c *cell) watchLinks(at time.Duration) {
 		}
 		return
 	}
-	if c.trouble >= c.nextRace && (c.hedgeCredit >= 2*hedgeCost || c.trouble >= lastingTrouble) {
+	// A gateway that hears of her takes a share of her pace, so a race that cannot move her would only slow her.
+	if c.trouble >= c.nextRace && (c.hedgeCredit >= 2*hedgeCost || c.trouble >= lastingTrouble) && !c.waitsForPace(c.link, at) {
 		c.race(at)
 	}
 	if c.lacksLink() {

@@ -455,6 +455,19 @@ func TestAUserOverHerPaceStaysWithHerGatewayUntilItFails(t *testing.T) {
 	})
 }
 
+// Each gateway that hears of a user takes an equal share of her pace, however little she sends there.
+func TestAUserOverHerPaceSendsNothingToOtherGateways(t *testing.T) {
+	onBench(t, 2, func(b *bench) {
+		b.set(0, manner{wait: 3 * time.Millisecond, cause: meta.OverPace})
+		b.offer(1000, 100*time.Millisecond)
+		b.set(0, manner{wait: 150 * time.Millisecond})
+		b.offer(1000, pacedFor/2)
+		if sum := b.tally(); sum.got[1] != 0 {
+			t.Errorf("%+v", sum)
+		}
+	})
+}
+
 func TestAnOverloadMovesNobody(t *testing.T) {
 	onBench(t, 2, func(b *bench) {
 		b.set(0, manner{wait: 8 * time.Millisecond, code: meta.Overloaded})

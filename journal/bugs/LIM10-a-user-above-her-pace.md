@@ -16,3 +16,15 @@ To let the trial pass the user's queue was rejected: it would still wait for her
 **Cost.** A user who is over her pace stays with a gateway that is slow but answers.
 
 **Tests.** `client.TestALateRefusalSettlesAWriteThatWasRepeated` and `TestAUserOverHerPaceStaysWithHerGatewayUntilItFails`.
+
+## She got only half of her pace
+
+**Found by** the same script, which could not decide: at 3,000 creates a second she got 4,600 done in 12 s, where her pace allows 8,000.
+
+**Cause.** Her client still raced its links, though no result could move her. The gateways that hear of a user divide her pace equally, so a few trial reads took up to two thirds of it.
+
+**Fix.** A client that waits for its user's pace begins no race. She now gets 7,000 to 8,100 done, at 1,500 to 5,000 a second.
+
+**What remains.** A user whose programs really use two gateways has half of her pace at each, however unevenly they send.
+
+**Test.** `client.TestAUserOverHerPaceSendsNothingToOtherGateways`.
