@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"os"
 	"os/exec"
@@ -13,6 +14,7 @@ import (
 
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/orders"
+	"ledgerline/internal/daemon/warden"
 	"ledgerline/internal/lab/cell"
 	"ledgerline/internal/tools/deploy"
 	"ledgerline/meta"
@@ -183,6 +185,42 @@ func TestAStaleCopyOfTheFolderRemovesNoCell(t *testing.T) {
 		t.Errorf("the machine's folder has these cells: %+v", mended.Cells)
 	}
 	f.do(meta.Request{Op: meta.OpStat})
+}
+
+func TestAStaleCopyOfTheFolderUndoesNoSetting(t *testing.T) {
+	f := startFleetOnCopies(t)
+	f.must(os.CopyFS(f.path("copy"), os.DirFS(f.path("deployment"))))
+	expectRating := func(rating int) {
+		for name := range f.wardens {
+			f.await(name+" to go by its rating", func(cell.Status) bool {
+				var noted warden.SettingsNote
+				encoded, _ := os.ReadFile(f.path("data", name, "settings.json"))
+				layout, err := cluster.Read(f.path("etc", name, orders.LayoutName))
+				return err == nil && json.Unmarshal(encoded, &noted) == nil && layout.Cells[0].RatedLoad == rating && !noted.Differs(layout)
+			})
+		}
+	}
+	f.settings = ofFewNodes + "rated_load = 7000"
+	f.must(f.deployCommand("deployment", "--apply").Run())
+	expectRating(7000)
+
+	// Neither an edit nor any number of runs makes the copy the later one.
+	f.stopWardens()
+	f.settings = ofFewNodes + "rated_load = 6000"
+	for range 3 {
+		f.must(f.deployCommand("copy").Run())
+	}
+	for name := range f.machines {
+		f.copyOver("copy", name)
+		f.boot(name)
+	}
+	expectRating(7000)
+	f.do(meta.Request{Op: meta.OpStat})
+	if f.deployCommand("copy").Run() == nil {
+		t.Error("deploy took the copy for current")
+	}
+	f.must(f.deployCommand("copy", "--apply").Run())
+	expectRating(6000)
 }
 
 // copyOver gives a machine its folder from one copy of the deployment's.

@@ -1,6 +1,6 @@
 # OPS18: a stale folder undoes a setting
 
-This is open. It is what remained of [D2](D2-a-stale-folder-removed-a-cell.md).
+**Found by** independent testing of the operator's tools on 1270936f. It is what remained of [D2](D2-a-stale-folder-removed-a-cell.md).
 
 ## How it shows
 
@@ -10,7 +10,7 @@ While the wardens are stopped, a plain `deploy` runs in an older copy of the dep
 
 A warden compares a folder only with the one that it is running on, and remembers no settings across a restart. With no warden to ask, a stale copy and the latest look the same to `deploy`.
 
-## What a fix needs
+## Fix
 
 No change of `deploy` alone is one. These were reasoned about, and not built.
 
@@ -20,9 +20,12 @@ No change of `deploy` alone is one. These were reasoned about, and not built.
 | Refuse every run while no warden answers. | That is how a setting or an address which keeps the wardens from starting is mended. |
 | Refuse in a folder that is a copy, by its inode. | The original is the stale one if the change was made in the copy, and a restored folder is a copy. |
 
-The warden must decide. It would note the digest of the settings that it last ran on beside its data, and a machine's folder would list the digests that its own descend from, in a file with its own signature, which older wardens pass over.
-A warden whose note is not in that list would keep the noted settings and raise an alarm, until `deploy --apply` has seen both.
+So the warden decides. Each change of settings gets a random name in the file `edits`, which older wardens pass over. Digests of the settings would not do, since a setting can go from A to B and back.
+A warden notes the edits and settings that it last took. If its folder lacks one of those edits, it keeps the settings, and takes the rest of the folder. To refuse the whole folder would also refuse a corrected host, without which `deploy` cannot reach it.
+It writes the kept settings into the folder's layout, so that the file shows what runs. A plain `deploy` that then reaches it refuses, and `--apply` catches up.
+
+**What remains.** The word of it is in the warden's output and the next `deploy`, and not in `status`. A change that 0.7.0's `deploy` made has no name, and so no protection. A machine that is set up anew from the stale copy has nothing to compare it with.
 
 ## Test
 
-The script `OPS18-a-stale-folder-undoes-a-setting`, which is expected to fail.
+`test.TestAStaleCopyOfTheFolderUndoesNoSetting`.

@@ -20,6 +20,8 @@ const deliveryName = "delivery.json"
 type Delivery struct {
 	Layout string
 	Deputy *pki.Credentials
+	// Edits is nil from a `deploy` of 0.7.0, which leaves the folder's as they are.
+	Edits *warden.Edits
 	// Recoveries has the time of each cell's last recovery, or 0.
 	Recoveries map[string]uint64
 	// Beginnings says of each cell whether it has begun, or may.
@@ -82,6 +84,9 @@ func (d *Delivery) Write(dir string) error {
 	}
 	if err == nil {
 		err = disk.Replace(osdisk.Dir(dir), LayoutName, []byte(d.Layout))
+	}
+	if err == nil && d.Edits != nil {
+		err = WriteEdits(dir, *d.Edits)
 	}
 	if err != nil {
 		return err

@@ -5,9 +5,14 @@ package orders
 import (
 	"context"
 	"fmt"
+	"io"
+	"os"
 	"path/filepath"
+	"strings"
 
+	"ledgerline/internal/core/disk"
 	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/daemon/warden"
 )
@@ -16,6 +21,7 @@ import (
 const (
 	LayoutName = "layout.toml"
 	DeputyName = "deputy.pem"
+	editsName  = "edits"
 )
 
 // Orders are what a machine's folder tells its warden.
@@ -26,6 +32,7 @@ type Orders struct {
 	Machine cluster.Machine
 	// Deputy is the authority itself, if the machine is the whole cluster.
 	Deputy *pki.Authority
+	Edits  warden.Edits
 
 	// Reread returns what the folder says now.
 	Reread func() (*Orders, error)
@@ -65,7 +72,18 @@ func assemble(dir string, layout *cluster.Layout, deputy *pki.Authority) (*Order
 			return nil, fmt.Errorf("%s and %s in %s were not written together: %s of %s is in only one", LayoutName, DeputyName, dir, n.ID, n.Cell)
 		}
 	}
-	return &Orders{Dir: dir, Layout: layout, Machine: machine, Deputy: deputy, Reread: func() (*Orders, error) { return Read(dir) }}, nil
+	return &Orders{Dir: dir, Layout: layout, Machine: machine, Deputy: deputy, Edits: EditsIn(dir), Reread: func() (*Orders, error) { return Read(dir) }}, nil
+}
+
+// EditsIn returns those of a machine's or a deployment's folder.
+func EditsIn(dir string) warden.Edits {
+	text, _ := os.ReadFile(filepath.Join(dir, editsName)) // a folder of 0.7.0 has none
+	return strings.Fields(string(text))
+}
+
+// WriteEdits makes the file even if it is empty, so that a folder which is copied over another brings its own.
+func WriteEdits(dir string, edits warden.Edits) error {
+	return disk.Replace(osdisk.Dir(dir), editsName, []byte(strings.Join(edits, "\n")))
 }
 
 // Obey runs a warden until ctx ends, and has it follow the folder that the orders are from.
@@ -81,6 +99,7 @@ func (o *Orders) Obey(ctx context.Context, w *warden.Warden, programs warden.Pro
 	if err != nil {
 		fmt.Fprintln(announcer.Warnings, "warning:", err)
 	}
+	first := o.settled(w, announcer.Warnings)
 	remote := newServer(w, o)
 	if o.Layout.FirstPort != 0 {
 		go remote.run(ctx, announcer.Warnings)
@@ -92,9 +111,19 @@ func (o *Orders) Obey(ctx context.Context, w *warden.Warden, programs warden.Pro
 			return
 		}
 		remote.orders.Store(next)
-		w.Follow(ctx, next.Layout, next.Machine, next.Deputy)
+		w.Follow(ctx, next.settled(w, announcer.Warnings), next.Machine, next.Deputy)
 	})
 	announcer.cells = len(o.Layout.Cells)
 	announcer.whole = map[string]bool{}
-	return w.Run(ctx, o.Layout, o.Machine, programs, announcer.observe)
+	return w.Run(ctx, first, o.Machine, programs, announcer.observe)
+}
+
+// settled returns the layout to run. The folder is given the settings that were kept, so that it shows those in force.
+func (o *Orders) settled(w *warden.Warden, warnings io.Writer) *cluster.Layout {
+	layout := w.Settle(o.Layout, o.Edits)
+	if layout != o.Layout {
+		fmt.Fprintln(warnings, "warning: keeping the present settings, since a stale copy of the deployment's folder wrote this machine's: `ledgerline deploy --apply` catches up")
+		_ = layout.Write(filepath.Join(o.Dir, LayoutName)) // they are kept either way
+	}
+	return layout
 }

@@ -49,7 +49,10 @@ type Answer struct {
 	// InUse is that of the one that it goes by, if that is another, as when it has refused the folder.
 	InUse  string
 	Series pki.Series
-	Cells  map[string]warden.CellState
+	// Edits are its folder's, and Settings those that it goes by. A warden of 0.7.0 has neither.
+	Edits    *warden.Edits
+	Settings warden.SettingsNote
+	Cells    map[string]warden.CellState
 	// TellsOfImport is always set. Without it, the deploy of 0.6.0 adds no cell to an imported cluster.
 	TellsOfImport bool
 	// NewestRules are those of the warden's release. One of 0.7.0 does not say.
@@ -177,7 +180,9 @@ func (s *server) answer(request *Request) *Answer {
 	if err == nil {
 		answer.Layout = string(written.Layout.Text())
 		answer.Series = written.series()
+		answer.Edits = &written.Edits
 	}
+	answer.Settings = s.warden.Settings()
 	if inUse := string(present.Layout.Text()); inUse != answer.Layout {
 		answer.InUse = inUse
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"reflect"
+	"slices"
 	"time"
 
 	"ledgerline/internal/daemon/pki"
@@ -34,7 +35,7 @@ func (o *Orders) Watch(ctx context.Context, w *warden.Warden, report func(*Order
 			}
 			continue
 		}
-		if failures = 0; !reflect.DeepEqual(next.Layout, o.Layout) || next.series() != o.series() {
+		if failures = 0; !reflect.DeepEqual(next.Layout, o.Layout) || next.series() != o.series() || !slices.Equal(next.Edits, o.Edits) {
 			o = next
 			report(o, nil)
 		}

@@ -5,6 +5,7 @@
 //	authority.pem        the cluster's authority, which no machine needs
 //	layout.toml          where everything runs
 //	client.toml, admin/  an administrator's configuration and key
+//	edits                the names of the edits that its settings descend from
 //	change.json          the moves of an Apply that has not ended
 //	recovered/CELL       the time of a cell's last recovery, if it has had one
 //	may-begin/CELL       a new cell's permit to begin
@@ -12,6 +13,7 @@
 //	latest-life/CELL     left by `begin`, so that the cell starts a new life
 //	machines/NAME/       all that one machine needs:
 //	  layout.toml
+//	  edits
 //	  deputy.pem           the authority for its own nodes
 //	  ledgerline.service   its systemd unit
 //	  may-begin/CELL
@@ -70,7 +72,7 @@ func (f Folder) Write(layout *cluster.Layout) error {
 	if err != nil {
 		return err
 	}
-	err = f.permitNewCells(layout)
+	err = cmp.Or(f.permitNewCells(layout), f.noteEdit(layout))
 	if err != nil {
 		return err
 	}
@@ -100,6 +102,8 @@ func (f Folder) Write(layout *cluster.Layout) error {
 func (f Folder) deliveryFor(authority *pki.Authority, layout *cluster.Layout, m cluster.Machine) (*orders.Delivery, error) {
 	deputy, err := authority.IssueDeputy(m.Name, layout.Identities(m))
 	d := &orders.Delivery{Layout: string(layout.Text()), Deputy: deputy, Recoveries: map[string]uint64{}, Beginnings: map[string]warden.Beginning{}}
+	edits := orders.EditsIn(string(f))
+	d.Edits = &edits
 	for _, cell := range layout.Cells {
 		d.Beginnings[cell.Name] = warden.BeginningIn(string(f), cell.Name)
 		if err == nil {

@@ -115,7 +115,7 @@ func (s *Survey) overtaken(l *cluster.Layout, c *cluster.Cell) bool {
 // IsStale reports whether another copy of the folder has changed the cluster in a way that the surveyed layout lacks.
 func (s *Survey) IsStale() bool {
 	own := s.layout
-	return slices.ContainsFunc(own.Cells, func(c cluster.Cell) bool { return s.overtaken(own, &c) }) ||
+	return s.lacksEdits() || slices.ContainsFunc(own.Cells, func(c cluster.Cell) bool { return s.overtaken(own, &c) }) ||
 		slices.ContainsFunc(s.otherLayouts(), func(l *cluster.Layout) bool {
 			// A rotation of the keys keeps the serial, so another signature shows nothing.
 			return l.Serial > own.Serial || len(l.Cells) > len(own.Cells) || l.Serial == own.Serial && !slices.Equal(l.Machines, own.Machines)

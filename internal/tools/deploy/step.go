@@ -104,6 +104,10 @@ func (r *run) look(ctx context.Context) error {
 	if s.IsEmpty() {
 		return obstacle{fmt.Errorf("no warden answers: start them, or open their port (%w)", s.failures[s.layout.Machines[0].Name]), startPatience}
 	}
+	err = r.folder.catchUpWithEdits(s, own)
+	if err != nil {
+		return err
+	}
 	s.isBeingSent = bytes.Equal(s.layout.Signature, r.written)
 	r.layout = s.InForce(ctx, r.out)
 	series := s.authority.Trust().Series
@@ -163,7 +167,8 @@ func (r *run) publish(ctx context.Context, plan *planner.Plan, layout *cluster.L
 		if err != nil {
 			return err
 		}
-		if answer.Layout == text && answer.Series == series {
+		hasEdits := answer.Edits == nil || answer.Edits.HasAll(orders.EditsIn(string(r.folder)))
+		if answer.Layout == text && answer.Series == series && hasEdits {
 			continue
 		}
 		delivery, err := r.folder.deliveryFor(authority, layout, m)

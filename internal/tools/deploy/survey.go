@@ -18,6 +18,7 @@ import (
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/orders"
 	"ledgerline/internal/daemon/pki"
+	"ledgerline/internal/daemon/warden"
 	"ledgerline/meta"
 )
 
@@ -36,6 +37,8 @@ type Survey struct {
 	layout   *cluster.Layout
 	answers  map[string]*orders.Answer
 	failures map[string]error
+	// edits are those of the folder that asks.
+	edits warden.Edits
 	// isBeingSent says that the run which asks has written that layout itself.
 	isBeingSent bool
 }
@@ -46,7 +49,7 @@ func (f Folder) Survey(ctx context.Context, layout *cluster.Layout) (*Survey, er
 	if err != nil {
 		return nil, err
 	}
-	s := &Survey{authority: authority, layout: layout, answers: map[string]*orders.Answer{}, failures: map[string]error{}}
+	s := &Survey{authority: authority, layout: layout, answers: map[string]*orders.Answer{}, failures: map[string]error{}, edits: orders.EditsIn(string(f))}
 	requests := map[string]*orders.Request{}
 	for _, m := range layout.Machines {
 		requests[m.Name] = new(orders.Request)
