@@ -10,7 +10,7 @@ And a pause of 0.6 s just before one of 4 s let sessions of 500 ms end again, th
 **Fix.** It is the second longest, and a longer wait counts as 0.7 s. A wait that follows a shorter pause than that within 150 ms is the second already.
 Without that, `TestLeaseTimeKeepsItsPaceWhileTheSeatsAnswerInFits` got 77% where it demands 80.
 
-**What is left.** After two such pauses within a few seconds, or straight after one, the next is charged up to 0.7 s, as every pause was in 0.7.0. A session shorter than that can then end while its keepalive is unanswered, though never before its TTL.
+**What is left (TS3a).** After two such pauses within a few seconds, or straight after one, the next is charged up to 0.7 s, as every pause was in 0.7.0. A session shorter than that can then end while its keepalive is unanswered, though never before its TTL.
 Until the pause ends, nothing tells it from the others, and lease time would crawl if those were not charged.
 
 **Tests.** `monitor.TestLeaseTimeRunsWhileTheSeatsAnswerInFitsThatAreRefusedFor` and `TestOnePauseOfTheSeatsMakesNoWaitUsual`.

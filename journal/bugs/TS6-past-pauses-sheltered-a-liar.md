@@ -17,6 +17,6 @@
 | At most 2.1 s after 4 s | 5 |
 | At most 3 s after 4 s | 0 |
 
-**What remains.** While other executors go on stalling, a liar that lapses in fits is excused as before. So is one that claims to be opening its store.
+**What remains (TS6a).** While other executors go on stalling, a liar that lapses in fits is excused as before. So is one that claims to be opening its store.
 
 **Tests.** `control.TestPausesOfAllAtOnceAreNoShelter` and `TestPausesThatAreOverAreNoLastingShelter`.

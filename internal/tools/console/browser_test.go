@@ -202,6 +202,14 @@ func TestADrawingKeepsTheFocusAndTheSelection(t *testing.T) {
 
 var tags = regexp.MustCompile(`<[^>]*>`)
 
+func TestUncheckedRoundsTakeOneBanner(t *testing.T) {
+	now, cell := ahead(), healthy("cell-0")
+	for first := uint64(100); first <= 1600; first += 100 {
+		cell.Unchecked = append(cell.Unchecked, client.UncheckedRounds{FirstRound: first, LastRound: first + 4, Ended: now})
+	}
+	expect(t, "unchecked", open(t, watching(now, cell), nil), "Rounds 1600 to 1604, until "+now.UTC().Format(time.DateTime), "So do earlier ones", "!Rounds 200 to 204")
+}
+
 // expect loads a page in Chromium, and looks for phrases in its text once its scripts have run. One that begins with ! must be absent.
 func expect(t *testing.T, name, url string, phrases ...string) {
 	browser, err := exec.LookPath("chromium")

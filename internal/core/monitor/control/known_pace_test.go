@@ -36,3 +36,18 @@ func TestALiarThatAlwaysTrailsLosesItsSeat(t *testing.T) {
 		t.Errorf("it keeps its seat: %s", c.status())
 	}
 }
+
+// TS6a.
+func TestOthersPausesAreNoShelter(t *testing.T) {
+	c := nineExecutors()
+	c.runPausing(60*node.Second, 7*node.Tenth, func() node.Ticks { return 23 * node.Tenth })
+	c.obey(t, "*: become honest", "c: turn lurching")
+	for range 2 {
+		for _, ids := range []string{"a1 d2", "b1 a2", "d1 b2", "a3"} {
+			c.obey(t, ids+": become hung", "run 700ms", ids+": become honest", "run 100ms")
+		}
+	}
+	if c.state.Holds("c1") {
+		t.Errorf("after 6 s it keeps its seat: %s", c.status())
+	}
+}

@@ -39,12 +39,15 @@ function verdict(cell) {
 
 const progress = (cell) => cell.isFresh && `epoch ${whole(cell.epoch)} · round ${whole(cell.round)} · checkpoint ${whole(cell.checkpoint)}`;
 
+function unchecked(spans) {
+  const last = spans.at(-1);
+  const earlier = spans.length > 1 ? ". So do earlier ones, which ledgerline status lists" : "";
+  return last && `Rounds ${last.first_round} to ${last.last_round}, until ${date(last.ended)}, rest on two seats alone${earlier}`;
+}
+
 function alarms(state, cells, cell) {
   if (state.error) return html("p.alarm", `The cluster cannot be heard: ${state.error}`);
-  const notices = [
-    ...(cell?.notices ?? []).map(capitalized),
-    ...(cell?.unchecked ?? []).map((u) => `Rounds ${u.first_round} to ${u.last_round} rest on two seats alone`),
-  ];
+  const notices = [...(cell?.notices ?? []).map(capitalized), unchecked(cell?.unchecked ?? [])].filter(Boolean);
   return [
     !cell && html("p.alarm", `There is no cell ${location.hash.slice(1)}. Choose one above.`),
     ...[cell?.error, ...(cell?.alarms ?? [])].filter(Boolean).map((text) => html("p.alarm", text)),
