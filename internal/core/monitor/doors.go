@@ -28,6 +28,8 @@ type doors struct {
 	expectedFor node.Ticks
 	// closed has the gateways whose last echo said so. They still speak, for the answers that they owe.
 	closed map[string]bool
+	// flooded has those whose queue was there before anybody was expected.
+	flooded map[string]bool
 }
 
 // stay is a time for which lease time stands still.
@@ -58,7 +60,7 @@ func (d *doors) hear(from *node.Peer, message *wire.Message) {
 	echo := message.GetEcho()
 	if echo != nil {
 		if d.closed == nil {
-			d.closed = map[string]bool{}
+			d.closed, d.flooded = map[string]bool{}, map[string]bool{}
 		}
 		d.closed[from.ID] = echo.Closed
 	}
@@ -71,7 +73,10 @@ func (d *doors) hear(from *node.Peer, message *wire.Message) {
 	}
 	d.heard = true
 	d.quietFor = 0
-	if echo.GetQueueing() && d.expectedFor > 0 {
+	if echo != nil {
+		d.flooded[from.ID] = echo.Queueing && (d.flooded[from.ID] || d.expectedFor == 0)
+	}
+	if echo.GetQueueing() && !d.flooded[from.ID] {
 		d.queueing.extend(returnTicks/2, crowdTicks)
 		if d.queueing.left == returnTicks/2 {
 			d.expectCrowd()

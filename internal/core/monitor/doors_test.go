@@ -124,6 +124,16 @@ func TestAFloodOfHandshakesStopsNoLeaseTime(t *testing.T) {
 	}
 }
 
+func TestAFloodThatIsUnderWayWhenAGatewayIsLostStopsNoLeaseTime(t *testing.T) {
+	c := newCell(t)
+	c.gatewayQueues = true
+	c.run(3 * node.Second)
+	c.loseAGateway()
+	if passed := c.leaseMillisIn(3 * node.Second); passed < 2900 {
+		t.Errorf("only %d ms of lease time passed in 3 s", passed)
+	}
+}
+
 func TestAQueueThatNeverEndsStopsLeaseTimeOnlyForAWhile(t *testing.T) {
 	c := newCell(t)
 	c.loseAGateway()
@@ -132,6 +142,22 @@ func TestAQueueThatNeverEndsStopsLeaseTimeOnlyForAWhile(t *testing.T) {
 	for range 10 {
 		c.loseAGateway()
 		passed += c.leaseMillisIn(node.Second)
+	}
+	if passed < 6000 {
+		t.Errorf("only %d ms of lease time passed in 10 s", passed)
+	}
+}
+
+func TestAQueueAtEveryLossStopsLeaseTimeOnlyForAWhile(t *testing.T) {
+	c := newCell(t)
+	c.loseAGateway()
+	c.run(15 * node.Second)
+	var passed uint64
+	for range 10 {
+		c.gatewayQueues = false // or it would pass for a flood
+		passed += c.leaseMillisIn(2 * node.Tenth)
+		c.loseAGateway()
+		passed += c.leaseMillisIn(8 * node.Tenth)
 	}
 	if passed < 6000 {
 		t.Errorf("only %d ms of lease time passed in 10 s", passed)

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"ledgerline/api"
+	"ledgerline/internal/core/node"
 )
 
 // ownDescriptors are kept from clients, so that the gateway can always link to its cell again.
@@ -28,6 +29,8 @@ type capacity struct {
 	// shaking and established count the clients' sockets, during their handshakes and after them.
 	shaking, established int
 	crowded              bool
+	// arrivals is about how many were established in the last second.
+	arrivals float64
 }
 
 // mostConnections is what the process's limit on open files leaves for clients.
@@ -57,11 +60,12 @@ func (c *capacity) endHandshake() {
 	c.shaking--
 }
 
-// hasQueue reports whether more handshakes are under way than get their turns at once.
-func (c *capacity) hasQueue() bool {
+// tick reports whether a crowd of clients is coming in. Anybody can open sockets, but only a certificate ends a handshake.
+func (c *capacity) tick() (hasQueue bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.shaking > handshakeBurst
+	c.arrivals -= c.arrivals / float64(node.Second)
+	return c.shaking > handshakeBurst && c.arrivals > handshakeBurst/2
 }
 
 // establish counts a connection, and reports whether it has made the gateway crowded.
@@ -69,6 +73,7 @@ func (c *capacity) establish() (crowds bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.established++
+	c.arrivals++
 	crowds = !c.crowded && c.established >= c.most-c.most/8
 	c.crowded = c.crowded || crowds
 	return crowds

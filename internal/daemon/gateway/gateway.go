@@ -237,7 +237,7 @@ func (g *gateway) Tick() {
 	g.watchers.tick(g.now())
 	g.holders.tick(g.Ticks())
 	g.ticksSinceView++
-	g.Queueing = g.capacity.hasQueue()
+	g.Queueing = g.capacity.tick()
 	cellVotes := g.CellVotes()
 	unheard := g.tickUnheard(cellVotes) || g.missesCells()
 	g.cutOff.Store(g.ticksSinceView > cutOffTicks || unheard)
