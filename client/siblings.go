@@ -158,8 +158,14 @@ func (s *siblings) forget(e errand, t *turn) {
 
 // worthAsking returns those of the cells in which to look for a name whose way is silent: all, or the one where a sibling has found it.
 func (c *Client) worthAsking(ctx context.Context, name string, cells []*cell) []*cell {
+	ctx, cancel := context.WithTimeout(ctx, c.patience*3/4)
+	defer cancel()
 	if c.takeTurn(ctx, errand{name, true}) {
 		return cells
+	}
+	// On a slow machine the sibling's search outlasts its turn.
+	for ctx.Err() == nil && !c.siblings.hints.has(name) {
+		time.Sleep(sweepEvery)
 	}
 	if hinted := c.siblings.hints.recall(name).cell; hinted < len(cells) {
 		return cells[hinted : hinted+1]
