@@ -10,11 +10,11 @@ const (
 	// Rules4 is the first version whose records are those of spec/SPEC.md. They stay valid,
 	// and its backups can be imported, but this release does not execute it.
 	Rules4 Rules = 4
-	// Rules5 and Rules6 are not executed either. Release 0.6.0 switches their cells to Rules7.
+	// Rules5 to Rules7 are not executed either. Release 0.6.0 switches their cells to Rules7, and 0.7.0 to Rules8.
 	Rules5 Rules = 5
 	Rules6 Rules = 6
-	// Rules7 and Rules8 are what a cell of release 0.6.0 or 0.7.0 follows until it is switched (spec/SPEC.md §19).
 	Rules7 Rules = 7
+	// Rules8 are what a cell of release 0.7.0 follows until it is switched (spec/SPEC.md §19).
 	Rules8 Rules = 8
 	// Rules9 is spec/SPEC.md.
 	Rules9 Rules = 9
@@ -22,7 +22,7 @@ const (
 
 // This release executes every version from OldestRules through NewestRules.
 const (
-	OldestRules Rules = 7
+	OldestRules Rules = 8
 	NewestRules Rules = 9
 )
 
@@ -30,11 +30,8 @@ const (
 // r uses. Under older ones it is answered Invalid and leaves no retry record,
 // just as a program that cannot decode it would answer.
 func (r *Request) Needs() Rules {
-	switch {
-	case r.Op >= OpAudit:
+	if r.Op >= OpAudit {
 		return Rules9
-	case r.Flags >= Whole || r.Unanswered != 0:
-		return Rules8
 	}
 	return OldestRules
 }

@@ -22,7 +22,6 @@ import (
 // rules. Once a version is released its line never changes: an executor that differed
 // would be judged a liar during an upgrade. docs/developing/VERSIONS.md says what to do instead.
 var fingerprints = map[meta.Rules]string{
-	7: "fbff14dcab0c96ee81260f53",
 	8: "00838aba5a29230b4315ac23",
 	9: "78581a09b014bbbe38b0864b",
 }

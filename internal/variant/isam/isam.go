@@ -20,7 +20,6 @@ import (
 	"ledgerline/internal/variant/isam/live"
 	"ledgerline/internal/variant/isam/rules"
 	"ledgerline/internal/variant/isam/store"
-	"ledgerline/meta"
 )
 
 // tableStore implements variant.Store.
@@ -105,14 +104,6 @@ func (s *tableStore) Apply(checkpoint uint64, changes record.Batch) error {
 		return err
 	}
 	s.live.Follow(changes)
-	return nil
-}
-
-// Switched implements variant.Converter.
-func (s *tableStore) Switched(to meta.Rules) error {
-	if to >= meta.Rules8 {
-		s.paged.AllowTiers()
-	}
 	return nil
 }
 

@@ -139,15 +139,10 @@ func (s *state) reach(i *inode) (reach int) {
 }
 
 // isTooWide reports whether an inode's paths are protected and freed in steps.
-func (s *state) isTooWide(i *inode) bool {
-	if s.isVersion7() {
-		return i.links > 1
-	}
-	return s.reach(i) > meta.MaxSpread
-}
+func (s *state) isTooWide(i *inode) bool { return s.reach(i) > meta.MaxSpread }
 
 func (r *request) reachIsHeavy(i *inode) bool {
-	return !r.isVersion7() && r.isLight() && r.reach(i) > meta.LightSteps
+	return r.isLight() && r.reach(i) > meta.LightSteps
 }
 
 // checkReach has the last two refusals of a lock.
@@ -155,7 +150,7 @@ func (r *request) checkReach(i *inode) meta.Code {
 	switch {
 	case r.reachIsHeavy(i):
 		return meta.NeedsHeavy
-	case !r.isVersion7() && r.isTooWide(i) && !(r.isOperator() && r.flag(meta.Stepwise)):
+	case r.isTooWide(i) && !(r.isOperator() && r.flag(meta.Stepwise)):
 		return meta.TooManyLinks
 	}
 	return meta.OK

@@ -24,9 +24,6 @@ func (s *state) arrivalCount() uint64 {
 }
 
 func (s *state) arrive(inode uint64, at place) {
-	if s.isVersion7() {
-		return
-	}
 	count := s.arrivalCount() + 1
 	s.put(key(arrivalTable, 0), encoder{}.uint(count))
 	s.put(arrivalKey(count), encoder{}.uint(count).uint(inode).uint(at.directory.number))

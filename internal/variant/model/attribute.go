@@ -58,21 +58,17 @@ func (r *request) setAttr() meta.Code {
 // awaitsMode reports whether a mode finishes a part.
 func (s *state) awaitsMode(part *inode) bool {
 	if s.isBeforeVersion9() {
-		return part.mode == 0 && (part.size == 0 && part.digest == meta.Digest{} || s.isVersion7())
+		return part.mode == 0 && part.size == 0 && part.digest == meta.Digest{}
 	}
 	return part.isStandIn
 }
 
-func (s *state) noteOpened(directory *node) {
-	if !s.isVersion7() {
-		directory.opened = s.now
-	}
-}
+func (s *state) noteOpened(directory *node) { directory.opened = s.now }
 
 // reclassifies reports whether an operator changes only who may read a file that is protected from change.
 func (r *request) reclassifies(i *inode) bool {
 	isLockedFile := !i.isDirectory() && r.protectedFromChange(i) && i.state != abandoned
-	return isLockedFile && r.overrides() && r.Set&^(meta.SetMode|meta.SetGID) == 0 && !r.isVersion7()
+	return isLockedFile && r.overrides() && r.Set&^(meta.SetMode|meta.SetGID) == 0
 }
 
 // reclassified fixes a member first, since the stamp would otherwise unsettle it.

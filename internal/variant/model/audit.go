@@ -127,7 +127,6 @@ func (a *audit) checkAuditLog() {
 		return
 	}
 	a.expect(auditKey)
-	a.require(!a.isVersion7(), "a state of version 7 has an audit record")
 	for sequence := l.first; sequence < l.next; sequence++ {
 		a.expect(key(pageTable, sequence))
 	}

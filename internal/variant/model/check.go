@@ -51,7 +51,7 @@ func (c *Checker) Check(m *Machine) error {
 	a.checkFeeds()
 	a.checkMoves()
 	a.checkArrivals()
-	a.checkVersion()
+	a.require(a.rules == 0 || a.switched() > 0, "no round has noted the switch")
 	a.checkAuditLog()
 	a.checkTrash()
 	a.checkCacheRecords()
@@ -198,7 +198,7 @@ func (a *audit) checkNode(i *inode) {
 	a.require(i.isOrphan() == (i.account != 0), "inode %d has the account %d", i.number, i.account)
 	a.require(i.holdNumber < a.base && len(i.holds) <= meta.MaxHolds && slices.IsSorted(i.holds), "inode %d has wrong holds", i.number)
 	a.require(i.smallBytes() <= meta.SmallXattrBytes && i.xattrCount() <= meta.MaxXattrs, "inode %d has too many xattrs", i.number)
-	a.require(i.opened == 0 || i.isDirectory() && !a.isVersion7(), "inode %d has the part opened", i.number)
+	a.require(i.opened == 0 || i.isDirectory(), "inode %d has the part opened", i.number)
 	a.require(i.due == 0 || i.isMemberFile() && i.state == fixed && !a.isBeforeVersion9(), "inode %d has the part due", i.number)
 	a.require(!i.isStandIn || i.member && i.kind == meta.TypeFile && !a.isBeforeVersion9(), "inode %d has the part stand-in", i.number)
 	a.checkLargeXattrs(&i.node)
@@ -230,7 +230,7 @@ func (a *audit) checkMember(i *inode, path string) {
 	a.require(i.state == fixed || i.retention == retention{} && !i.hasHold(), "the member %q is locked but not fixed", path)
 	a.require(i.state != fixed || i.directory.isVault || i.directory.state == fixed, "%q is fixed, and its directory is not", path)
 	a.require(i.since <= a.leaseTime, "%q has a since of %d", path, i.since)
-	a.require(i.state != abandoned || i.kind == meta.TypeFile || !i.isDirectory() && !a.isVersion7(), "%q cannot be a part", path)
+	a.require(i.state != abandoned || !i.isDirectory(), "%q cannot be a part", path)
 	t := a.effectiveRetention(i)
 	if i.state != fixed && t.until > a.now {
 		t.until = i.firstEnd() // the last end follows both clocks, and may fall
@@ -306,13 +306,6 @@ func (a *audit) checkFeeds() {
 		a.require(f.first < f.next, "the ended feed %q has no event", k)
 		expectEvents(numberIn(k, 0), f.first, f.next)
 	}
-}
-
-// checkVersion looks for the records that only version 8 has.
-func (a *audit) checkVersion() {
-	hasAny := a.switched() != 0 || a.gauge(meta.GaugeSwitchedAt, 0) != 0 || a.gauge(meta.GaugeSwept, 0) != 0 || a.arrivalCount() != 0
-	a.require(!a.isVersion7() || !hasAny, "a state of version 7 has records of version 8")
-	a.require(a.rules < meta.Rules8 || a.switched() > 0, "no round has noted the switch")
 }
 
 func (a *audit) checkMoves() {

@@ -52,7 +52,7 @@ func (r *request) newNode(p place) node {
 	if p.enclosingVault() != nil {
 		n.membership = membership{member: true, since: r.leaseTime}
 	}
-	if n.member && r.Op != meta.OpMkdir && r.flag(meta.Abandon) && !r.isVersion7() {
+	if n.member && r.Op != meta.OpMkdir && r.flag(meta.Abandon) {
 		n.state = abandoned
 	}
 	n.mode = r.permittedMode(r.Mode, n.gid)

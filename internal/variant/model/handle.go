@@ -22,7 +22,7 @@ func (r *request) open() meta.Code {
 		return meta.IsDirectory
 	case writes && r.protectedFromChange(subject):
 		return meta.Retained
-	case writes && r.flag(meta.IfClosed) && subject.member && r.hasWriter(subject.number) && !r.isVersion7():
+	case writes && r.flag(meta.IfClosed) && subject.member && r.hasWriter(subject.number):
 		return meta.Conflict
 	case r.isOutOf(handles):
 		return meta.NoSpace
@@ -135,9 +135,6 @@ func (s *state) abandon(file *inode) {
 func (r *request) stateByWriter(file *inode) byte {
 	byWriter := r.accessByHandle(file)&meta.Write != 0
 	saves := r.given(setsContents)
-	if r.isVersion7() {
-		saves = r.given(meta.SetContent) && byWriter && r.Op == meta.OpSetAttr
-	}
 	switch {
 	case file.kind != meta.TypeFile || !file.member || file.state == fixed:
 	case r.flag(meta.Abandon) && saves:

@@ -79,7 +79,7 @@ func (s *state) genesis(base uint64) {
 }
 
 func (s *state) noteSwitch() {
-	if !s.isVersion7() && s.switched() == 0 {
+	if s.switched() == 0 {
 		s.putGauge(meta.GaugeSwitched, 0, max(s.now, 1))
 		s.putGauge(meta.GaugeSwitchedAt, 0, int64(s.leaseTime))
 	}

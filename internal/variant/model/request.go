@@ -178,7 +178,7 @@ func (r *request) answered() (ids []uint64) {
 
 // lacksRetryUnits is the last two rows of the table.
 func (r *request) lacksRetryUnits() bool {
-	if !r.isVersion7() && r.indexed(retryUnits.totalKey()) < meta.SpareRetries {
+	if r.indexed(retryUnits.totalKey()) < meta.SpareRetries {
 		return false
 	}
 	needsSlot := !r.has(retryKey(r.Session, r.ID))

@@ -52,9 +52,6 @@ func (s *state) snapshot() *state {
 // isBeforeVersion9 reports whether the differences of version 8 (§19) apply.
 func (s *state) isBeforeVersion9() bool { return s.rules < meta.Rules9 }
 
-// isVersion7 reports whether the differences of version 7 (§19) apply.
-func (s *state) isVersion7() bool { return s.rules == meta.Rules7 }
-
 func (s *state) has(key string) bool {
 	_, found := s.records.Get(key)
 	return found

@@ -124,17 +124,12 @@ func (s *state) dropLapsed() (isBehind bool) {
 		spent += 1 + s.drop(first[0])
 		s.raiseGauge(meta.GaugeLapsed, 0, +1)
 	}
-	if !s.isVersion7() {
-		s.putGauge(meta.GaugeSwept, 0, s.gauge(meta.GaugeRecords, 0))
-	}
+	s.putGauge(meta.GaugeSwept, 0, s.gauge(meta.GaugeRecords, 0))
 	return spent >= meta.PurgeWork
 }
 
 // recordsSinceSweep is the d of §13.
 func (s *state) recordsSinceSweep() int {
-	if s.isVersion7() {
-		return 0
-	}
 	rise := s.gauge(meta.GaugeRecords, 0) - s.gauge(meta.GaugeSwept, 0)
 	return int(min(max(rise, 0), meta.PurgeFollows))
 }

@@ -103,7 +103,7 @@ func (s *state) lastEnd(file *inode) int64 {
 	first := file.firstEnd()
 	remainder := s.remainderMillis(file)
 	last := s.now + millis(remainder)
-	if !s.isVersion7() && remainder > 0 && last-first >= millis(meta.EndSlackMillis) && !s.wasFreeAtSwitch(file) {
+	if remainder > 0 && last-first >= millis(meta.EndSlackMillis) && !s.wasFreeAtSwitch(file) {
 		return last
 	}
 	return first

@@ -81,7 +81,7 @@ type script struct {
 	known  map[string]uint64
 	counts map[string]int
 	lastID uint64
-	// suitsAllRules leaves the records that the oldest rules lack out of the transcript. The rig compares them all the same.
+	// suitsAllRules leaves the arrivals and the gauges from swept on out of the transcript, for brevity. The rig compares them all the same.
 	suitsAllRules bool
 }
 
@@ -107,6 +107,10 @@ func (s *script) command(d *datadriven.TestData) string {
 	case "leap":
 		s.leap(uint64(parsed(s, strconv.Atoi, d.CmdArgs[0].Key)))
 		return ""
+	case "deep":
+		d := s.chain(meta.Root, meta.MaxSteps-1)
+		s.known["d1"], s.known["d2"] = d[len(d)-2], d[len(d)-1]
+		return fmt.Sprintf("d1=%d d2=%d", s.known["d1"], s.known["d2"])
 	case "unanchor":
 		s.unanchor()
 		return ""

@@ -121,10 +121,10 @@ func (c *coverChecker) covered(directory uint64) map[string]string {
 	replies := map[string]string{"names": ""}
 	vault := c.ask(meta.Request{Op: meta.OpUsage, At: directory}).Vault
 	add := func(name string, attr meta.Attr) {
-		// Once the first end of a deposit has passed, its until follows the clocks. Rules 7 have no other end.
+		// Once the first end of a deposit has passed, its until follows the clocks.
 		firstEnd := attr.Ctime + int64(vault.SettleMillis)*1e6 + int64(vault.PeriodSeconds)*1e9
 		if vault.Inode != 0 && attr.Type != meta.TypeDirectory {
-			if firstEnd > c.begun.round.WallTime || c.begun.round.Rules == meta.Rules7 {
+			if firstEnd > c.begun.round.WallTime {
 				replies[untilOf+name] = fmt.Sprint(attr.RetainUntil)
 			}
 			attr.RetainUntil = 0

@@ -15,27 +15,18 @@ const anything = "anything"
 
 // oldEncounters must be seen under every version of the rules.
 var oldEncounters = encounters{
-	"a draft":                          {"Retain OK", "Retain RETAINED", "SetAttr OK", "SetAttr RETAINED", "Link RETAINED", "Rename OK", "Stat OK"},
-	"an open draft":                    {"SetAttr RETAINED", "Close OK"},
-	"a default":                        {"Retain+Default OK", "Retain+Default NOT_PERMITTED", "SetAttr OK", "SetAttr RETAINED", "Link OK", "Stat OK"},
-	"a hold that pins nothing":         {"Pin OK", "Hold OK", "Unhold OK"},
-	"a retention that anchors nothing": {"Pin OK"},
-	"a figure below 0":                 {"SetAttr OK", "SetAttr NO_SPACE"},
-	"a job, though it is not wide":     {"SetAttr OK"},
+	"a draft":                               {"Retain OK", "Retain RETAINED", "SetAttr OK", "SetAttr RETAINED", "Link RETAINED", "Rename OK", "Stat OK"},
+	"an open draft":                         {"SetAttr RETAINED", "Close OK"},
+	"a default":                             {"Retain+Default OK", "Retain+Default NOT_PERMITTED", "SetAttr OK", "SetAttr RETAINED", "Link OK", "Stat OK"},
+	"a hold that pins nothing":              {"Pin OK", "Hold OK", "Unhold OK"},
+	"a retention that anchors nothing":      {"Pin OK"},
+	"a figure below 0":                      {"SetAttr OK", "SetAttr NO_SPACE"},
+	"a job, though it is not wide":          {"SetAttr OK"},
+	"a period that had ended at the switch": {"Stat OK", "Unlink OK"},
 }
 
 var encountersOf = map[meta.Rules]encounters{
-	// Here rules 8 would answer otherwise, or leave another state.
-	meta.Rules7: {
-		anything:                         {"Create+Abandon OK", "Symlink+Abandon OK", "Create OVERLOADED"},
-		"a deposit with a writer":        {"Open+IfClosed OK"},
-		"a part of mode 0 with contents": {"SetAttr OK"},
-		"a locked file":                  {"SetAttr+Override RETAINED"},
-		"a settled deposit":              {"SetAttr+Override RETAINED", "Unlink OK", "Retain OK"},
-		"a long reach":                   {"Hold OK", "Retain OK", "Unhold OK"},
-		"too wide a reach":               {"Hold OK", "Retain OK", "Unhold OK"},
-	},
-	// Here rules 9 would.
+	// Here rules 9 would answer otherwise, or leave another state.
 	meta.Rules8: {
 		"an empty part of mode 0 that is no stand-in": {"SetAttr OK"},
 		"a settled deposit":                           {"Hold OK", "Retain OK", "SetAttr+Override OK"},
@@ -65,9 +56,8 @@ var encountersOf = map[meta.Rules]encounters{
 		"a locked file":                  {"SetAttr+Override OK", "SetAttr+Override NOT_PERMITTED", "SetAttr+Override INVALID", "SetAttr+Override RETAINED"},
 		"a set-ID file that is locked":   {"SetAttr+Override OK"},
 
-		"a first end before a later one":        {"Stat OK", "Retain OK", "Hold OK", "SetAttr+Override OK"},
-		"a period that only lease time keeps":   {"Stat OK", "Retain OK", "Retain RETAINED", "Hold OK", "Unlink RETAINED", "SetAttr+Override OK"},
-		"a period that had ended at the switch": {"Stat OK", "Unlink OK"},
+		"a first end before a later one":      {"Stat OK", "Retain OK", "Hold OK", "SetAttr+Override OK"},
+		"a period that only lease time keeps": {"Stat OK", "Retain OK", "Retain RETAINED", "Hold OK", "Unlink RETAINED", "SetAttr+Override OK"},
 
 		"a short reach": {"Hold OK", "Retain OK", "Unhold OK", "Rename+Whole INVALID"},
 		"a long reach":  {"Hold OK", "Hold NEEDS_HEAVY", "Retain OK", "Retain NEEDS_HEAVY", "Unhold OK", "Unhold NEEDS_HEAVY"},

@@ -7,7 +7,7 @@ import (
 	"ledgerline/meta"
 )
 
-// These stories reach what rules 8 and 9 added. They are told under rules 7 too, without the flags that it lacks, since it must go on ignoring the others.
+// These stories reach what rules 8 and 9 added.
 
 var depositProfile = profile{
 	name:    "deposits",
@@ -16,14 +16,6 @@ var depositProfile = profile{
 	stories: []func(*generator){wholeDeposit, wholeDeposit, namedDeposit, namedDeposit, namedDeposit, reclassified, openedDirectory, standIn},
 
 	storyEvery: 8, longestRound: 10, breadth: 30, anchorEvery: 2, oddNameEvery: 50,
-}
-
-// known leaves out the flags that the round's rules lack.
-func (g *generator) known(flags meta.Flags) meta.Flags {
-	if g.followsRules8() {
-		return flags
-	}
-	return flags & (meta.Whole - 1)
 }
 
 // anyVault returns one of a few vaults that every profile has, or now and then any directory.
@@ -81,7 +73,7 @@ func wholeDeposit(g *generator) {
 	say := func(op meta.Op, handle uint64) {
 		request := meta.Request{Op: op, At: directory, Path: name, Handle: handle, Mode: pick[uint32](g, 0, 0o644), Size: g.Uint64N(3)}
 		request.Set = pick(g, 0, 0, 0, meta.SetContent, meta.SetSize, meta.SetMode, meta.SetMtimeNow)
-		request.Flags = g.known(pick(g, 0, meta.Whole, meta.Whole, meta.Abandon, meta.Abandon, meta.Abandon|meta.Resume, meta.Resume) | pick(g, 0, meta.Override))
+		request.Flags = pick(g, 0, meta.Whole, meta.Whole, meta.Abandon, meta.Abandon, meta.Abandon|meta.Resume, meta.Resume) | pick(g, 0, meta.Override)
 		request.Digest[0] = pick[byte](g, 0, 0, 1)
 		if request.Set != 0 {
 			request.Flags |= meta.AndSet
@@ -122,7 +114,7 @@ func namedDeposit(g *generator) {
 	}
 	for range 3 {
 		rename := meta.Request{Op: meta.OpRename, At: directory, Path: name, ToAt: directory, ToPath: pick(g, final, final, final, final, name), Name: "b"}
-		rename.Flags = g.known(pick(g, 0, meta.Whole, meta.Whole) | pick(g, 0, meta.AndRetain) | pick(g, 0, 0, meta.AndHold) | pick(g, 0, meta.Override))
+		rename.Flags = pick(g, 0, meta.Whole, meta.Whole) | pick(g, 0, meta.AndRetain) | pick(g, 0, 0, meta.AndHold) | pick(g, 0, meta.Override)
 		rename.Size, rename.Digest[0] = pick[uint64](g, 3, 3, 3, 3, 2), pick[byte](g, 1, 1, 1, 1, 0)
 		rename.RetainMode, rename.Until = pick(g, meta.Governance, meta.Compliance), until()
 		caller := pick(g, alice, alice, root, root, bob)
@@ -188,7 +180,7 @@ func standIn(g *generator) {
 	for range g.IntN(3) {
 		g.in(c, meta.Request{
 			Op: pick(g, meta.OpSetAttr, meta.OpSetAttr, meta.OpClose), Handle: made.Handle,
-			Flags: g.known(pick(g, 0, meta.Abandon, meta.Whole)), Set: pick(g, 0, 0, meta.SetMtimeNow),
+			Flags: pick(g, 0, meta.Abandon, meta.Whole), Set: pick(g, 0, 0, meta.SetMtimeNow),
 		})
 	}
 	g.in(c, meta.Request{Op: meta.OpCloseSession})
@@ -250,7 +242,7 @@ func farLinks(g *generator) {
 	lock := meta.Request{At: home, Path: name, RetainMode: meta.Governance, Until: g.rig.next.WallTime + 1}
 	for _, lock.Op = range []meta.Op{meta.OpRetain, meta.OpRetain, meta.OpHold, meta.OpHold, meta.OpUnhold, meta.OpHold} {
 		lock.Name = pick(g, "b", "b", "b", "a")
-		lock.Flags = g.known(pick(g, 0, meta.Stepwise, meta.Stepwise) | pick(g, 0, meta.Heavy))
+		lock.Flags = pick(g, 0, meta.Stepwise, meta.Stepwise) | pick(g, 0, meta.Heavy)
 		cursor := g.as(pick(g, root, root, root, alice), lock).Cursor
 		for pins := g.IntN(3); pins > 0 && cursor != 0; pins-- {
 			cursor = g.as(root, meta.Request{Op: meta.OpPin, At: file, Cursor: cursor}).Cursor
@@ -272,9 +264,7 @@ func answeredBacklog(g *generator) {
 	}
 	for range 2 {
 		c.lastID += pick[uint64](g, 0, 0, meta.RetrySlots-5)
-		if g.followsRules8() {
-			g.in(c, meta.Request{Op: pick(g, meta.OpNonce, meta.OpRelease, meta.OpUnlink), Path: "absent", Unanswered: c.lastID + 1 - g.Uint64N(3)})
-		}
+		g.in(c, meta.Request{Op: pick(g, meta.OpNonce, meta.OpRelease, meta.OpUnlink), Path: "absent", Unanswered: c.lastID + 1 - g.Uint64N(3)})
 		for range 4 {
 			nonce.ID = first + meta.FreeRetries - 2 + g.Uint64N(8)
 			g.as(c.caller, nonce)
@@ -292,5 +282,5 @@ func openedDirectory(g *generator) {
 	directory.UID, directory.GID = pick(g, alice, bob).UID, pick(g, alice, bob).GID
 	directory.ToAt, directory.ToPath = pick(g, directory.At, g.anyDirectory()), g.freshName()
 	g.as(root, directory)
-	g.as(root, meta.Request{Op: meta.OpUsage, At: inode, Flags: g.known(meta.WithHistory | pick(g, 0, meta.WithDetails))})
+	g.as(root, meta.Request{Op: meta.OpUsage, At: inode, Flags: meta.WithHistory | pick(g, 0, meta.WithDetails)})
 }

@@ -22,12 +22,6 @@ func testLimits(t *testing.T, v Variant) {
 			r.finish()
 		})
 	}
-	underRules7 := func(test func(*rig)) func(*rig) {
-		return func(r *rig) {
-			r.next.Rules = meta.Rules7
-			test(r)
-		}
-	}
 	run("cache leases", testCacheQuota)
 	run("depth", testDepth)
 	run("deep feed", testDeepFeed)
@@ -42,19 +36,15 @@ func testLimits(t *testing.T, v Variant) {
 	run("sunken feed", testSunkenFeed)
 	run("feeds far above a link", testFeedsFarAbove)
 	run("stretches", testStretches)
-	run("renewals beyond the retry units, rules 7", underRules7(testRenewalsBeyondRetryUnits))
 	run("collision", testHandleCollision)
 	run("purge of sessions", testPurgeWork)
 	run("purge of retries", testPurgeRetries)
 	run("purge of jobs", testPurgeJobs)
 	run("pins of deep links", testDeepPins)
-	run("pins of deep links, rules 7", underRules7(testDeepPins))
 	run("anchors of a move", testMovedAnchors)
-	run("retry units, rules 7", underRules7(testRetryUnits))
 	run("reach", testReach)
 	run("anchors of a Rename that retains", testRetainedAnchors)
 	run("purge of trash", testPurgeFollows)
-	run("purge of trash, rules 7", underRules7(testPurgeFollows))
 	run("watches", testWatchQuota)
 	if !raceDetector {
 		run("links", testMaxLinks)
@@ -520,11 +510,9 @@ func testRetryUnits(r *rig) {
 	r.expect(meta.OK, alice, meta.Request{Op: meta.OpKeepAlive, Session: first})
 	r.wait(meta.RetryKeepMillis * time.Millisecond)
 	r.purge()
-	if r.next.Rules >= meta.Rules8 {
-		// The first has taken only what used up the spare units.
-		r.wait(meta.PurgeRetryMillis * time.Millisecond)
-		r.purge()
-	}
+	// The first has taken only what used up the spare units.
+	r.wait(meta.PurgeRetryMillis * time.Millisecond)
+	r.purge()
 	r.expect(meta.OK, alice, spread(nonce, first, 5)(0))
 }
 

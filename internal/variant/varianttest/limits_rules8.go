@@ -174,10 +174,7 @@ func testPurgeFollows(r *rig) {
 	expectDropped := func(followed uint64) {
 		r.t.Helper()
 		r.purge()
-		lapsed += meta.PurgeWork
-		if r.next.Rules >= meta.Rules8 {
-			lapsed += 2 * followed
-		}
+		lapsed += meta.PurgeWork + 2*followed
 		got := r.expect(meta.OK, root, meta.Request{Op: meta.OpUsage, Flags: meta.WithDetails}).Gauges.Lapsed
 		if uint64(got) != lapsed {
 			r.t.Fatalf("%d records have been dropped, want %d", got, lapsed)

@@ -9,11 +9,13 @@ import (
 	"ledgerline/meta"
 )
 
-// oldRecords hold what only rules 4, 5 and 6 could make, and cells still have (§16). The model of
-// release 0.6.0 made them, by testdata/freeze_test.go.txt. All is in two directories of the root.
+// oldRecords hold what only rules 4 to 7 could make, and cells still have (§16). The models of
+// releases 0.6.0 and 0.7.0 made them, by testdata/freeze*_test.go.txt. All is in two directories of the root.
 //
 //go:embed testdata/old-state.txt
 var oldRecords string
+
+const oldLeaseTime = 100
 
 // oldState is what a generator knows of oldRecords.
 type oldState struct {
@@ -25,7 +27,7 @@ type oldState struct {
 }
 
 func newOldRig(t testing.TB, variants ...Variant) *rig {
-	return newLoadedRig(t, parseRecords(t, oldRecords), 0, variants...)
+	return newLoadedRig(t, parseRecords(t, oldRecords), oldLeaseTime, variants...)
 }
 
 // learnOldState is for the generator of a rig that newOldRig made.

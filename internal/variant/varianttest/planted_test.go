@@ -84,14 +84,10 @@ var bugs = []bug{
 	{"a crowd begins a lock late", "limits", "lease.go", ">= meta.CrowdLocks", "> meta.CrowdLocks"},
 
 	// What version 8 changed.
-	{"version 7 notes the switch", "random/deposits", "machine.go", "!s.isVersion7() && s.switched() == 0", "s.switched() == 0"},
 	{"a write frees a record too many", "random/(conflicts|leases)", "request.go", "min(len(answered), meta.FreeRetries)", "min(len(answered), meta.FreeRetries+1)"},
 	{"records are freed by slot", "random/(conflicts|leases)", "request.go", "slices.Sort(ids)", "slices.Sort(ids[:0])"},
 	{"the last spare retry unit is not", "limits/spare", "request.go", "< meta.SpareRetries", "<= meta.SpareRetries"},
-	{"version 7 makes a part at once", "random/deposits", "create.go", "r.flag(meta.Abandon) && !r.isVersion7()", "r.flag(meta.Abandon)"},
-	{"version 7 saves a size as a part", "random/deposits", "handle.go", "r.given(meta.SetContent) && byWriter", "r.given(setsContents) && byWriter"},
 	{"Abandon alone takes Whole back", "random/deposits", "handle.go", "(file.state == plain || r.flag(meta.Resume))", "true"},
-	{"a Close of version 7 leaves a part", "random/deposits", "handle.go", " && r.Op == meta.OpSetAttr", ""},
 	{"a save by path leaves no part", "random/deposits", "handle.go", "r.flag(meta.Abandon) && saves", "r.flag(meta.Abandon) && saves && byWriter"},
 	{"a Close leaves no part", "random/deposits", "handle.go", "saves := r.given(setsContents)", "saves := r.given(setsContents) && r.Op != meta.OpClose"},
 	{"IfClosed binds outside vaults", "random/deposits", "handle.go", "r.flag(meta.IfClosed) && subject.member", "r.flag(meta.IfClosed)"},

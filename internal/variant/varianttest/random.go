@@ -33,7 +33,7 @@ var courses = []course{
 	{true, meta.NewestRules, meta.NewestRules},
 	{false, meta.OldestRules, meta.NewestRules},
 	{true, meta.OldestRules, meta.OldestRules},
-	{true, meta.Rules8, meta.NewestRules},
+	{true, meta.OldestRules, meta.NewestRules},
 }
 
 // Compare gives random rounds to the model and to every variant, and fails at the first

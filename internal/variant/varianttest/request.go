@@ -43,7 +43,7 @@ func (g *generator) call() meta.Call {
 	g.fitCaching(&call)
 	if call.Session != 0 && call.Op.NeedsID() {
 		// Some sessions keep all their replies, so that old calls are still answered from them.
-		if g.followsRules8() && call.Session%2 == 0 && g.oneIn(4) {
+		if call.Session%2 == 0 && g.oneIn(4) {
 			call.Unanswered = call.ID - min(call.ID, pick(g, 0, 1, meta.RetrySlots, g.Uint64N(30*meta.RetrySlots)))
 		}
 		g.sent = append(g.sent[max(len(g.sent)-300, 0):], call)
@@ -112,8 +112,8 @@ func (g *generator) chooseFlags(r *meta.Request) {
 			r.Flags |= bit
 		}
 	}
-	for _, f := range flagsOfRules8 {
-		if g.followsRules8() && g.oneIn(f.oneIn) {
+	for _, f := range rareFlags {
+		if g.oneIn(f.oneIn) {
 			r.Flags |= f.flag
 		}
 	}
@@ -128,16 +128,14 @@ func (g *generator) chooseFlags(r *meta.Request) {
 	}
 }
 
-// flagsOfRules8 are rare where they would refuse most renames, or lock the tree.
-var flagsOfRules8 = []struct {
+// rareFlags are rare where they would refuse most renames, or lock the tree.
+var rareFlags = []struct {
 	flag  meta.Flags
 	oneIn int
 }{
 	{meta.Whole, 8}, {meta.Resume, 4}, {meta.AndRetain, 16}, {meta.AndHold, 40}, {meta.NoSymlinks, 8},
 	{meta.NoLocator, 4}, {meta.Stepwise, 4}, {meta.WithHistory, 2}, {meta.Arrivals, 2},
 }
-
-func (g *generator) followsRules8() bool { return g.rig.next.Rules >= meta.Rules8 }
 
 func (g *generator) chooseAttributes(r *meta.Request) {
 	r.Mode = pick[uint32](g, 0o777, 0o777, 0o777, 0o777, 0o775, 0o755, 0o1777, 0o2777, 0o6777, 0o6767, 0o770, g.Uint32N(0o10000))

@@ -60,7 +60,7 @@ func modeFinishes(r *request, f *found) bool {
 	if underRules9(r, f) {
 		return f.isStandIn
 	}
-	return f.mode == 0 && (f.size == 0 && f.digest == nil || !underRules8(r, f))
+	return f.mode == 0 && f.size == 0 && f.digest == nil
 }
 
 // newMtime lets a writer who is not the owner give only a time at which it could have written.
@@ -93,14 +93,14 @@ func draftAttributes(r *request) {
 	if size == 0 && f.size != 0 && f.isMember && isUnderHold(r, f) {
 		f.filled = r.number
 	}
-	if f.isDirectory() && f.mayAdmitMoreThan(owners) && underRules8(r, f) {
+	if f.isDirectory() && f.mayAdmitMoreThan(owners) {
 		f.opened = r.now
 	}
 }
 
 // reclassifies says that an operator changes only who may read a locked file.
 func reclassifies(r *request, f *found) bool {
-	asks := overrides(r, f) && r.call.Set&^(meta.SetMode|meta.SetGID) == 0 && underRules8(r, f)
+	asks := overrides(r, f) && r.call.Set&^(meta.SetMode|meta.SetGID) == 0
 	return asks && !f.isDirectory() && !isAbandoned(r, f) && protectedFromChange(r, f)
 }
 

@@ -10,7 +10,6 @@ import (
 
 // Of the round.
 
-func underRules8(r *request, _ *found) bool { return r.rules >= meta.Rules8 }
 func underRules9(r *request, _ *found) bool { return r.rules >= meta.Rules9 }
 
 // Of the request.
@@ -30,7 +29,6 @@ func wants(mode meta.LeaseMode) condition {
 }
 
 func wantsLease(r *request, _ *found) bool  { return r.call.LeaseMode != 0 }
-func closes(r *request, _ *found) bool      { return r.call.Op == meta.OpClose }
 func creates(r *request, _ *found) bool     { return r.call.Op == meta.OpCreate }
 func opensToo(r *request, f *found) bool    { return creates(r, f) && r.has(meta.AndOpen) }
 func givesCursor(r *request, _ *found) bool { return r.call.Cursor != 0 }

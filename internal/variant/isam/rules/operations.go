@@ -110,7 +110,7 @@ var (
 		{all(givesRetainMode, untilHasPassed), meta.Invalid},
 		{all(not(flag(meta.Default)), not(byOperator), exceedsLongestTerm), meta.NotPermitted},
 	}
-	reachesFar      = clauses{{all(underRules8, not(flag(meta.Heavy)), reachIsAbove(meta.LightSteps)), meta.NeedsHeavy}}
+	reachesFar      = clauses{{all(not(flag(meta.Heavy)), reachIsAbove(meta.LightSteps)), meta.NeedsHeavy}}
 	xattrsAreClosed = join(fenced, subject, guard, clauses{
 		{all(protectedFromChange, not(xattrEscapesLock)), meta.Retained},
 		{all(is(meta.TypeSymlink), not(isOwned)), meta.NotPermitted},
@@ -131,11 +131,11 @@ var (
 // How a writer says whether a deposit is whole (§8).
 var (
 	isDeposit  = all(isMember, is(meta.TypeFile), not(isFixed))
-	savesPart  = all(flag(meta.Abandon), setsContents, either(underRules8, all(sets(meta.SetContent), handleMay(meta.Write), not(closes))))
+	savesPart  = all(flag(meta.Abandon), setsContents)
 	savesWhole = all(flag(meta.Whole), handleMay(meta.Write))
 	disowns    = all(flag(meta.Abandon), handleMay(meta.Write))
 	breaksOff  = all(disowns, either(isPlain, flag(meta.Resume)))
-	makesPart  = all(flag(meta.Abandon), isMember, not(is(meta.TypeDirectory)), underRules8)
+	makesPart  = all(flag(meta.Abandon), isMember, not(is(meta.TypeDirectory)))
 )
 
 // namesWholeFile has the flags by which a Rename also finishes or locks a file (§8).
@@ -244,7 +244,7 @@ var operations = [meta.LastOp + 1]operation{
 		}, aboutTarget(intoDefault)),
 		draft:    steps{draftLink},
 		disturbs: directories{ofTheTargetsPlace, coveringSubject},
-		effects:  steps{shareSubject, linkSubject, only(underRules8, recordArrivals)},
+		effects:  steps{shareSubject, linkSubject, recordArrivals},
 		reply:    steps{attrSection},
 		ahead:    steps{fetchParents, fetchJobs},
 	},
@@ -286,7 +286,7 @@ var operations = [meta.LastOp + 1]operation{
 			{all(flag(meta.Exchange), directoryHasDefault), meta.CrossVolume},
 		}), aboutTarget(stillWritten), where(flag(meta.AndRetain), notRetainable)),
 		draft: steps{
-			only(replaces, draftReplacement), announceMoves, only(all(crosses, underRules8), draftOpening),
+			only(replaces, draftReplacement), announceMoves, only(crosses, draftOpening),
 			// A member that has been stamped is not settled, so its due retention runs from now.
 			stampSubject,
 			only(namesWholeFile,
@@ -298,7 +298,7 @@ var operations = [meta.LastOp + 1]operation{
 		disturbs: directories{ofThePlace, ofTheTargetsPlace, coveringSubject, coveringTarget},
 		effects: steps{
 			only(replaces, removeTarget), move, fixTargetsWay, changePins,
-			only(crosses, recordMoves), only(underRules8, recordArrivals),
+			only(crosses, recordMoves), recordArrivals,
 		},
 		ahead: steps{
 			expectMove, fetchParents, fetchJobs, only(flag(meta.AndRetain|meta.AndHold), fetchTargetsWay),
@@ -377,7 +377,7 @@ var operations = [meta.LastOp + 1]operation{
 		}), clauses{
 			{all(asksTo(meta.Write), is(meta.TypeDirectory)), meta.IsDirectory},
 			{all(asksTo(meta.Write), protectedFromChange), meta.Retained},
-			{all(flag(meta.IfClosed), asksTo(meta.Write), isMember, hasWriter, underRules8), meta.Conflict},
+			{all(flag(meta.IfClosed), asksTo(meta.Write), isMember, hasWriter), meta.Conflict},
 			{outOf(live.HandleQuota), meta.NoSpace},
 		}, where(wantsLease, notGrantable)),
 		draft:   steps{only(all(recordsOpens, is(meta.TypeFile)), sightOpening)},
@@ -451,7 +451,7 @@ var operations = [meta.LastOp + 1]operation{
 		}, notRetainable, clauses{
 			{all(flag(meta.Default), not(byOperator), hasDefaultMode), meta.NotPermitted},
 		}, where(givesRetainMode, join(reachesFar, clauses{
-			{all(underRules8, isTooWide, not(all(flag(meta.Stepwise), byOperator))), meta.TooManyLinks},
+			{all(isTooWide, not(all(flag(meta.Stepwise), byOperator))), meta.TooManyLinks},
 		}))),
 		draft: changing(
 			only(not(flag(meta.Default)), draftRetention, anchorWay, only(all(givesRetainMode, isWithinReach), anchorParents)),
@@ -467,7 +467,7 @@ var operations = [meta.LastOp + 1]operation{
 			{hasHold, meta.Exists},
 			{hasMostHolds, meta.NoSpace},
 		}, reachesFar, clauses{
-			{all(underRules8, isTooWide, not(flag(meta.Stepwise))), meta.TooManyLinks},
+			{all(isTooWide, not(flag(meta.Stepwise))), meta.TooManyLinks},
 		}),
 		draft:    changing(addHold, only(needsPin, draftPin), only(isWithinReach, draftRemainingPins)),
 		disturbs: directories{coveringSubject},

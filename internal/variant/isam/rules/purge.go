@@ -225,7 +225,7 @@ func (r *request) foreseePurge() {
 	// A scan that lacks a page ends early, so the next try must begin where this one does.
 	trashFrom := r.trashFrom
 	// The rounds between the view and the purge may put any number of records, and so raise its budget to the most.
-	r.findLapsed(r.trashBudget(meta.PurgeFollows), func([]byte) { fetchTrashedXattrs(r) })
+	r.findLapsed(trashBudget(meta.PurgeFollows), func([]byte) { fetchTrashedXattrs(r) })
 	r.trashFrom = trashFrom
 	cursor := r.live.Globals.At(r.epoch, struct{}{}).JobCursor
 	positions := map[uint64]place{}

@@ -25,8 +25,8 @@ func outOf(quota live.Quota) condition {
 	}
 }
 
-func retriesAreScarce(r *request, f *found) bool {
-	return r.live.Total[live.RetryQuota] >= meta.SpareRetries || !underRules8(r, f)
+func retriesAreScarce(r *request, _ *found) bool {
+	return r.live.Total[live.RetryQuota] >= meta.SpareRetries
 }
 
 func usesTwiceItsRetries(r *request, _ *found) bool { return r.usesShares(live.RetryQuota, 2) }

@@ -38,11 +38,11 @@ func (r *request) countReach() *reach {
 	return counted
 }
 
-// reachIsAbove takes every reach of several links to be endless under rules 7.
+// reachIsAbove compares the reach of a file with several links.
 // A light request is refused above LightSteps, so it is never told more than that.
 func reachIsAbove(most int) condition {
 	return func(r *request, f *found) bool {
-		return hasOtherLinks(r, f) && (!underRules8(r, f) || r.countReach().steps > most)
+		return hasOtherLinks(r, f) && r.countReach().steps > most
 	}
 }
 

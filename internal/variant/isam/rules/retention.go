@@ -88,7 +88,7 @@ func (r *request) untilLastEnd(f *found) retention {
 	remainderMillis := int64(f.dueOnceSettled() - r.leaseTime)
 	last := r.now + millis(remainderMillis)
 	isShort := term.mode != 0 && remainderMillis > 0 && last-term.until >= millis(meta.EndSlackMillis)
-	if isShort && underRules8(r, f) && !wasFreeAtSwitch(r, f) {
+	if isShort && !wasFreeAtSwitch(r, f) {
 		term.until = last
 	}
 	return term

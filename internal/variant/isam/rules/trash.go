@@ -154,10 +154,7 @@ func (r *request) hasLapsed(key []byte) bool {
 }
 
 // trashBudget is what a purge may spend if the trash has grown by so many records since the one before.
-func (r *request) trashBudget(growth int64) int {
-	if !underRules8(r, nil) {
-		return meta.PurgeWork
-	}
+func trashBudget(growth int64) int {
 	return meta.PurgeWork + 2*int(min(max(growth, 0), meta.PurgeFollows))
 }
 
@@ -179,14 +176,12 @@ func (r *request) findLapsed(budget int, visit func(key []byte)) (spent int) {
 
 func purgeTrash(r *request) {
 	growth := r.gauge(meta.GaugeRecords, 0) - r.gauge(meta.GaugeSwept, 0)
-	spent := r.findLapsed(r.trashBudget(growth), func(key []byte) {
+	spent := r.findLapsed(trashBudget(growth), func(key []byte) {
 		r.drop(key)
 		r.moveGauge(meta.GaugeLapsed, 0, +1)
 	})
 	r.trashWaits = spent >= meta.PurgeWork
-	if underRules8(r, nil) {
-		r.setGauge(meta.GaugeSwept, 0, r.gauge(meta.GaugeRecords, 0))
-	}
+	r.setGauge(meta.GaugeSwept, 0, r.gauge(meta.GaugeRecords, 0))
 }
 
 var fetchTrashedXattrs = only(wasDestroyed, func(r *request) {

@@ -94,7 +94,7 @@ func (r *request) apply(round *variant.Round, p *plan, out *variant.Results) {
 	}
 	r.leap = r.globals.Leap
 	r.beginAuditing()
-	if underRules8(r, nil) && r.gauge(meta.GaugeSwitched, 0) == 0 {
+	if r.gauge(meta.GaugeSwitched, 0) == 0 {
 		r.setGauge(meta.GaugeSwitched, 0, max(r.now, 1))
 		r.setGauge(meta.GaugeSwitchedAt, 0, int64(r.leaseTime))
 	}

@@ -153,9 +153,6 @@ func newForgetfulFolder(dir string) *forgetfulFolder {
 func runThrough(t *testing.T, f *forgetfulFolder, tables *Tables, batches []record.Batch) {
 	_, applied := tables.Marks()
 	for i := int(applied); i < len(batches); i++ {
-		if i >= len(batches)/4 {
-			tables.AllowTiers()
-		}
 		check(t, tables.Append(uint64(i+1), batches[i]))
 		if i%9 == 8 {
 			check(t, tables.Flush())

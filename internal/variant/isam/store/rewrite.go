@@ -35,9 +35,6 @@ func (s *section) isLittered() bool {
 
 // overflowsFor returns how many overflows a section may have. Each more spares rewrites, and costs a listing a read.
 func (t *Tables) overflowsFor(s *section) int {
-	if !t.mayTier.Load() {
-		return 1
-	}
 	if among(t.schema.SeldomRead, s) {
 		return mostOverflows
 	}

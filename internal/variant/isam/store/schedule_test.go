@@ -188,7 +188,6 @@ func TestPowerCutsBetweenTurns(t *testing.T) {
 	var cuts []powerCut
 	var batches []record.Batch
 	inBubble(t, 32<<20, func(r *timedRig) {
-		r.AllowTiers()
 		for i, batch := range history(200) {
 			if i%7 == 3 {
 				resume := r.device.stall()
@@ -215,12 +214,12 @@ func TestPowerCutsBetweenTurns(t *testing.T) {
 	}
 }
 
-func TestSeveralOverflowsSpareWritesAndWaitForTheSwitch(t *testing.T) {
+func TestSeveralOverflowsSpareWrites(t *testing.T) {
 	writtenBytes := map[string]int{}
 	for _, format := range []string{catalogFormat, tieredFormat} {
 		inBubble(t, 32<<20, func(r *timedRig) {
-			if format == tieredFormat {
-				r.AllowTiers()
+			if format == catalogFormat {
+				r.schema.SeldomRead = ""
 			}
 			r.second(r.scattered('t', 20_000, 1e6))
 			for range 10 {

@@ -91,7 +91,6 @@ type Tables struct {
 	slabs     sync.Pool
 	nextArea  atomic.Uint64
 	residence allowances
-	mayTier   atomic.Bool
 
 	// writing is held for whole passes and commits, and guards the fields after it. It is taken before mu.
 	writing     sync.Mutex
@@ -223,9 +222,6 @@ func (t *Tables) Append(checkpoint uint64, changes record.Batch) error {
 	t.press()
 	return t.failure
 }
-
-// AllowTiers lets a section have several overflows from now on, which release 0.6.0 could not open.
-func (t *Tables) AllowTiers() { t.mayTier.Store(true) }
 
 func wake(worker chan<- struct{}) {
 	select {
