@@ -24,16 +24,12 @@
 //                 again, so at most this write's own. The cell forgets the replies
 //                 below it and never runs those IDs. Send it with every write: without
 //                 it each reply is kept for 60 s, and too many make writes OVERLOADED
-//                 (docs/using/PROGRAMS.md). Under rules 7 it has no effect.
+//                 (docs/using/PROGRAMS.md).
 //   fence         A lease that the session must still hold.
 //   if_inode,     Make a write conditional.
 //   if_version
 //   override      An administrator overrides governance retention.
 //   as            An administrator acts for another user.
-//
-// These need rules 8, and under rules 7 the answer is INVALID. A gateway of release
-// 0.6.0 ignores them, so see first that Cell.Status shows rules 8.
-//
 //   no_symlinks   Fail with LOOP rather than follow a symlink, in any component.
 //   no_locator    Leave out locators, which hold the keys of blobs.
 //   with_history  Add the subject's History.
@@ -2955,10 +2951,10 @@ type RenameRequest struct {
 	Whole  bool   `protobuf:"varint,233,opt,name=whole,proto3" json:"whole,omitempty"`
 	Size   uint64 `protobuf:"varint,238,opt,name=size,proto3" json:"size,omitempty"`
 	Digest []byte `protobuf:"bytes,239,opt,name=digest,proto3" json:"digest,omitempty"`
-	// Retain the file in the same write. It needs rules 8.
+	// Retain the file in the same write.
 	RetainMode RetainMode             `protobuf:"varint,240,opt,name=retain_mode,json=retainMode,proto3,enum=ledgerline.v1.RetainMode" json:"retain_mode,omitempty"`
 	Until      *timestamppb.Timestamp `protobuf:"bytes,241,opt,name=until,proto3" json:"until,omitempty"`
-	// An operator gives it a legal hold of this name in the same write. It needs rules 8.
+	// An operator gives it a legal hold of this name in the same write.
 	Hold          string `protobuf:"bytes,242,opt,name=hold,proto3" json:"hold,omitempty"`
 	IfClosed      bool   `protobuf:"varint,235,opt,name=if_closed,json=ifClosed,proto3" json:"if_closed,omitempty"`
 	unknownFields protoimpl.UnknownFields

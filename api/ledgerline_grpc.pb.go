@@ -24,16 +24,12 @@
 //                 again, so at most this write's own. The cell forgets the replies
 //                 below it and never runs those IDs. Send it with every write: without
 //                 it each reply is kept for 60 s, and too many make writes OVERLOADED
-//                 (docs/using/PROGRAMS.md). Under rules 7 it has no effect.
+//                 (docs/using/PROGRAMS.md).
 //   fence         A lease that the session must still hold.
 //   if_inode,     Make a write conditional.
 //   if_version
 //   override      An administrator overrides governance retention.
 //   as            An administrator acts for another user.
-//
-// These need rules 8, and under rules 7 the answer is INVALID. A gateway of release
-// 0.6.0 ignores them, so see first that Cell.Status shows rules 8.
-//
 //   no_symlinks   Fail with LOOP rather than follow a symlink, in any component.
 //   no_locator    Leave out locators, which hold the keys of blobs.
 //   with_history  Add the subject's History.
@@ -156,7 +152,7 @@ type MetadataClient interface {
 	// Changes reads one page of a watched directory's changes.
 	Changes(ctx context.Context, in *ChangesRequest, opts ...grpc.CallOption) (*ChangesReply, error)
 	Unwatch(ctx context.Context, in *PathRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
-	// Arrivals tells which inodes were renamed or linked, and so what a walk may have missed. It needs rules 8.
+	// Arrivals tells which inodes were renamed or linked, and so what a walk may have missed.
 	Arrivals(ctx context.Context, in *ArrivalsRequest, opts ...grpc.CallOption) (*ArrivalsReply, error)
 	OpenSession(ctx context.Context, in *OpenSessionRequest, opts ...grpc.CallOption) (*OpenSessionReply, error)
 	KeepAlive(ctx context.Context, in *SessionRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
@@ -670,7 +666,7 @@ type MetadataServer interface {
 	// Changes reads one page of a watched directory's changes.
 	Changes(context.Context, *ChangesRequest) (*ChangesReply, error)
 	Unwatch(context.Context, *PathRequest) (*emptypb.Empty, error)
-	// Arrivals tells which inodes were renamed or linked, and so what a walk may have missed. It needs rules 8.
+	// Arrivals tells which inodes were renamed or linked, and so what a walk may have missed.
 	Arrivals(context.Context, *ArrivalsRequest) (*ArrivalsReply, error)
 	OpenSession(context.Context, *OpenSessionRequest) (*OpenSessionReply, error)
 	KeepAlive(context.Context, *SessionRequest) (*emptypb.Empty, error)

@@ -47,8 +47,6 @@ type Collection struct {
 	Unguarded int `json:"unguarded,omitempty"`
 	// Unchecked blobs were kept, since the cell was too busy to find their files.
 	Unchecked int `json:"unchecked,omitempty"`
-	// Unproven blobs were kept, since under rules 7 a file that points at one may have moved out of the sweep's way.
-	Unproven int `json:"unproven,omitempty"`
 	// Locked blobs are dead, but the bucket keeps their versions, by Object Lock or by its policy.
 	Locked int `json:"locked,omitempty"`
 	// Uploads counts the unfinished ones that were aborted or removed, except in a dry run.
@@ -221,9 +219,6 @@ func (k *collector) run(ctx context.Context) error {
 	}
 	if err != nil && !isFull(err) {
 		return err
-	}
-	if k.result.Unproven > 0 {
-		return k.forgetSweeps(ctx) // a run that does not sweep would remove them without a walk
 	}
 	if k.result.More {
 		return nil
@@ -559,29 +554,21 @@ func fateOf(ctx context.Context, c *client.Client, o origin) (fate, error) {
 
 // reprieve spares every blob that a file in the tree points at. It finds none unless a locator was given to another inode than its own.
 func (k *collector) reprieve(ctx context.Context) error {
-	isWhole := true
-	err := eachEntry(ctx, k.admin, func(e *walk.Entry) error {
+	return eachEntry(ctx, k.admin, func(e *walk.Entry) error {
 		k.Progress()
 		delete(k.garbage, nameOf(e.Attr.Locator))
 		return nil
-	}, func(why error) { isWhole = isWhole && !errors.Is(why, walk.ErrOldRules) })
-	if !isWhole {
-		k.result.Unproven = len(k.garbage)
-		clear(k.garbage)
-	}
-	return err
+	}, func(error) {})
 }
 
-// eachEntry visits all in the tree, until a visit fails. It tells mayMiss of each directory that is too deep to be listed,
-// and of a tree that never rests under rules 7. It fails if an entry may have moved out of its way otherwise.
+// eachEntry visits all in the tree, until a visit fails. It tells mayMiss of each directory that is too deep to be listed.
+// It fails if an entry may have moved out of its way.
 func eachEntry(ctx context.Context, c *client.Client, visit func(*walk.Entry) error, mayMiss func(why error)) error {
 	w := walk.Whole{Walker: walk.Walker{Bulk: c.Bulk(), Visit: visit}, Begin: func(*walk.Entry) error { return nil }, IgnoresPaths: true}
 	w.Leave = func(dir *walk.Entry, failure error) error {
 		switch {
 		case errors.Is(failure, meta.Loop):
 			mayMiss(errTooDeep)
-		case errors.Is(failure, walk.ErrOldRules):
-			mayMiss(failure)
 		case !errors.Is(failure, meta.NotFound):
 			return dir.About(failure)
 		}

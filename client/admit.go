@@ -39,7 +39,6 @@ func (a Admin) AdmitAcceptingLoss(ctx context.Context) error {
 
 // AdmitRevoking is Admit with any number of revocations that the cell may have lost. It has them again before it serves.
 // If the request accepts a loss and a disk was rolled back, confirmed writes may be lost.
-// Nodes of release 0.6.0 leave them out, so during an upgrade repeat them afterwards.
 func (a Admin) AdmitRevoking(ctx context.Context, request *api.AdmitRequest) error {
 	return admission{a, func(to api.CellClient, ctx context.Context, none *emptypb.Empty, options ...grpc.CallOption) (*emptypb.Empty, error) {
 		last, err := stageSurplus(ctx, to, request)

@@ -96,8 +96,8 @@ func (c *Cache) read(ctx context.Context, request *meta.Request) (*meta.Reply, e
 	// A read under another cell's lock must wait for its former holder's writes, of which no lease knows.
 	awaitsOthers := ctx.Value(locksKey{}) != nil && len(c.client.cells()) > 1
 	isPlain := request.Handle == 0 && request.Session == 0 && (request.As == nil || c.client.IsAdmin())
-	// The cache heeds no flag of newer rules, and cannot tell whether the cell would.
-	isNewer := request.Needs() > meta.Rules7
+	// The cache heeds no flag from Whole on, and cannot tell whether the cell has the newest rules.
+	isNewer := request.Flags >= meta.Whole || request.Unanswered != 0 || request.Needs() > meta.OldestRules
 	if awaitsOthers || !isPlain || isNewer || ctx.Err() != nil || request.Check() != nil {
 		return c.client.Do(ctx, request)
 	}

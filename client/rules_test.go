@@ -12,26 +12,12 @@ import (
 	"ledgerline/meta"
 )
 
-func TestOnlyACellOfOlderRulesHasNoHistory(t *testing.T) {
-	cell := gatewaytest.StartUnder(t, 1, meta.Rules7)
-	c := dial(t, cell, ample)
-	_, history, err := c.Bulk().RootHistory(t.Context(), 0)
-	if history != nil || err != nil {
-		t.Errorf("under rules 7: %v, %v", history, err)
-	}
-	cell.Follow(meta.Rules8)
-	_, history, err = c.Bulk().RootHistory(t.Context(), 0)
-	if history == nil || err != nil {
-		t.Errorf("after the switch: %v, %v", history, err)
-	}
-}
-
 // A gateway of an older release answers so, whatever the cell's rules are.
 func TestInvalidIsNotTakenForOlderRules(t *testing.T) {
 	cell := gatewaytest.Start(t, 1)
 	cell.DecideWithCaches(func(_ int, calls []meta.Call) gatewaytest.Fate {
 		for i := range calls {
-			if calls[i].Needs() > meta.Rules7 {
+			if calls[i].Flags&meta.WithHistory != 0 || calls[i].Op == meta.OpAudit {
 				calls[i].Request = meta.Request{Op: meta.OpReadlink} // the root is no symlink
 			}
 		}

@@ -37,7 +37,7 @@ func (b *Bulk) Gauges(ctx context.Context, cell int) (gauges *meta.Gauges, err e
 	return gauges, err
 }
 
-// RootHistory returns one cell's own root, and its history. That is nil under rules 7.
+// RootHistory returns one cell's own root, and its history.
 func (b *Bulk) RootHistory(ctx context.Context, cell int) (root meta.Attr, history *meta.History, err error) {
 	k, err := b.client.cell(cell)
 	if err != nil {
@@ -50,9 +50,6 @@ func (b *Bulk) RootHistory(ctx context.Context, cell int) (root meta.Attr, histo
 		}
 		root = stat.Attr
 		usage, err := k.do(ctx, nil, &meta.Request{Op: meta.OpUsage, Flags: meta.WithHistory})
-		if errors.Is(err, ErrOlderRules) {
-			return nil
-		}
 		if err == nil {
 			history = usage.History
 		}

@@ -2,7 +2,7 @@ package meta
 
 // A new account starts at zero, whatever its directory holds. So the write that makes it also notes that it awaits its first
 // count, in the top byte of a limit. Nothing else can be written in the same step.
-// Only under Rules7 does a file limit bind beneath that mark (spec/SPEC.md §10).
+// A file limit binds beneath that mark (spec/SPEC.md §10).
 const (
 	AwaitingMark = 0x55
 

@@ -38,16 +38,13 @@ func CursorInCell(cell int, cursor uint64) uint64 {
 	return crowdedCursors + NearCursor(cell, cursor) - SlotCursors
 }
 
-// NearCursor is CursorInCell as release 0.6.0 has it, in which a high position runs into the cell's index.
+// NearCursor is CursorInCell as release 0.6.0 had it, in which a high position runs into the cell's index. Readers may still hold such cursors.
 func NearCursor(cell int, cursor uint64) uint64 {
 	if cursor < SlotCursors {
 		return cursor
 	}
 	return cursor + uint64(cell)*cellCursors
 }
-
-// IsNearCursor reports whether a gateway of release 0.6.0 can read a cursor.
-func IsNearCursor(cursor uint64) bool { return cursor < farCursors }
 
 // LocalCursor undoes CursorInCell and NearCursor. For a number which neither can give in that cell, it returns NoCursor.
 func LocalCursor(cell int, cursor uint64) uint64 {
@@ -71,7 +68,7 @@ func LocalCursor(cell int, cursor uint64) uint64 {
 
 // MayBeOfAnotherCell reports whether one of several cells may take a cursor that another has given out.
 func MayBeOfAnotherCell(cell int, cursor uint64) bool {
-	if !IsNearCursor(cursor) {
+	if cursor >= farCursors {
 		return cursor >= crowdedCursors
 	}
 	return cursor >= SlotCursors && cursor%SlotCursors/cellCursors != uint64(cell)

@@ -158,11 +158,11 @@ const (
 	AndSet      // Close: first set attributes through the handle
 	WithXattrs  // List: add each entry's small xattrs
 	WithDetails // Changes: add what each event's write did; Audit: add pages
-	Abandon     // SetAttr, or under Rules8 any write that makes or saves a file: it is only a part, so a vault must not lock it
-	IfClosed    // Unlink, Rename, or under Rules8 Open in a vault: fail if what would lose its name, or be written, is open for writing
+	Abandon     // any write that makes or saves a file, or a SetAttr of nothing: it is only a part, so a vault must not lock it
+	IfClosed    // Unlink, Rename, or Open in a vault: fail if what would lose its name, or be written, is open for writing
 )
 
-// These flags need Rules8. The bit before them is Missed.
+// The bit before these flags is Missed.
 const (
 	Whole       Flags = Missed << (iota + 1) // SetAttr, Rename: the deposit is finished, so a vault may lock it; a Rename gives its Size and Digest
 	Resume                                   // SetAttr of nothing, with Abandon: the writer goes on after it said Whole

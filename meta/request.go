@@ -16,7 +16,7 @@ type Request struct {
 	Session uint64
 	ID      uint64
 	// Unanswered, unless 0, is the lowest ID of the session that the client may yet send or send again.
-	// The cell frees the replies below it, and never runs those IDs. It needs Rules8.
+	// The cell frees the replies below it, and never runs those IDs.
 	Unanswered uint64
 
 	// At and Path name the subject, unless Handle does. At 0 is the root.

@@ -137,7 +137,7 @@ func TestNamesKeepUpWithConstants(t *testing.T) {
 }
 
 func TestWhatAnEarlierReleaseCannotCheckNeedsLaterRules(t *testing.T) {
-	for request, want := range map[Request]Rules{{Op: OpReleaseCache, Flags: IfClosed | Abandon, IfTarget: 1}: Rules7,
+	for request, want := range map[Request]Rules{{Op: OpReleaseCache, Flags: IfClosed | Abandon, IfTarget: 1}: Rules8,
 		{Op: OpStat, Flags: Whole}: Rules8, {Op: OpMoves, Flags: Arrivals | Heavy}: Rules8, {Op: OpCreate, Unanswered: 1}: Rules8, {Op: OpAudit}: Rules9} {
 		if got := request.Needs(); got != want {
 			t.Errorf("%v with the flags %#x needs rules %d, want %d", request.Op, request.Flags, got, want)

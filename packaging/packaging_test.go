@@ -152,7 +152,7 @@ func TestAnOrdinaryUserRunsACellFromAnInstallation(t *testing.T) {
 		rm -r tree
 		ln -s prefix/bin/ledgerline link
 		for program in prefix/bin/*; do "$program" --version | grep -F " $VERSION"; done`,
-		"ledgerline-executor-pebble")
+		"ledgerline-executor-lsm")
 
 	s.up("link")
 	status := s.run(`./link --config cell/client.toml status`, "release "+release.Name, "further hardening not in use: equal shares")

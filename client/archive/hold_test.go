@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"ledgerline/client/walk"
 	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/meta"
 )
@@ -34,17 +33,4 @@ func TestAHoldDuringADepositLocksNoPartialFile(t *testing.T) {
 	if left := r.find("/vault", Query{}, "name", PartialPrefix+"*", "size", "+0"); left != nil {
 		t.Errorf("a whole file is kept under its partial name: %q", left)
 	}
-}
-
-func TestARepeatedSealCutsOffNoLaterSave(t *testing.T) {
-	r := newRig(t)
-	r.makeVault(time.Hour)
-	empty := &r.send(meta.Request{Op: meta.OpCreate, Path: "/vault/f", Mode: 0o644}).Attr
-	e := &placing{Entry: new(walk.Entry), in: &destination{attr: must(r.client.Stat(t.Context(), "/vault"))}, name: "f"}
-	e.seal = sealOf(e, empty)
-	r.overwrite("/vault/f", "later")
-	p := newPutter(&Deposit{Session: r.session, Store: r.store}, r)
-	p.ctx = t.Context()
-	r.equal("the outcome", p.finishSeal(e, empty), errOvertaken)
-	r.equal("the size", must(r.client.Stat(t.Context(), "/vault/f")).Size, uint64(len("later")))
 }

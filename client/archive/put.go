@@ -64,8 +64,6 @@ type putter struct {
 	topPath string
 	// storeFolder is the local one that the store fills, or nil.
 	storeFolder *meta.Attr
-	// switched has the cells that are known to follow rules 8.
-	switched sync.Map
 	// turns are taken, by inode, to replace the names of one file. Each changes the version that guards the next.
 	turns [61]sync.Mutex
 	// isMeant reports whether a user who asks for replacing can have meant what was found.
@@ -144,8 +142,6 @@ type placing struct {
 	content   client.Content
 	// staysPart is for Undelete. The original was a part, and its copy in a vault is never called whole.
 	staysPart bool
-	// seal is nil unless, under rules 7, its copy waits for that write, to be locked by a vault.
-	seal *meta.Request
 }
 
 func (p *placing) request(op meta.Op, name string) *meta.Request {

@@ -97,13 +97,7 @@ func (p *putter) readOther(e *placing) ([]meta.Xattr, error) {
 }
 
 func (p *putter) makeOther(e *placing, replaced *meta.Attr, xattrs []meta.Xattr) (made *meta.Attr, err error) {
-	err = p.learnRules(e)
-	if err != nil {
-		return nil, err
-	}
-	if e.staysPart && !e.saysWhole {
-		return nil, errNoPartsYet
-	}
+	e.saysWhole = e.in.inVault
 	create := e.request(meta.OpMknod, "")
 	create.Type, create.Mode, create.Device = e.Attr.Type, 0o600, e.Attr.Device
 	if e.Attr.Type == meta.TypeSymlink {
@@ -315,13 +309,10 @@ func (p *putter) examine(s *source, found *meta.Attr) (kept *meta.Attr, err erro
 }
 
 func (p *putter) depositWhole(s *source, replaced *meta.Attr) (*meta.Attr, error) {
-	err := p.learnRules(s.placing)
-	if err != nil {
-		return nil, err
-	}
-	made, err := p.deposit(s, replaced, s.in.inVault && replaced == nil)
+	s.saysWhole = s.in.inVault
+	made, err := p.deposit(s, replaced)
 	if errors.Is(err, errParted) {
-		return p.deposit(s, replaced, false)
+		return p.deposit(s, replaced)
 	}
 	return made, err
 }
@@ -397,11 +388,8 @@ func (s *source) checkUnchanged() error {
 	return err
 }
 
-// deposit makes a file under its partial name, and gives it its own once it is whole. Until it has contents it is empty and open for
-// writing, so a vault does not lock it, even if the session ends. Under rules 7 it would lock a file that had its contents and not yet its
-// name. So there those two writes leave together, unless they replace a file, which must stay if the first fails.
-// Then the contents are saved as a part.
-func (p *putter) deposit(s *source, replaced *meta.Attr, together bool) (*meta.Attr, error) {
+// deposit makes a file under its partial name, and gives it its own once it is whole.
+func (p *putter) deposit(s *source, replaced *meta.Attr) (*meta.Attr, error) {
 	create := s.request(meta.OpCreate, "")
 	create.Flags |= meta.AndOpen | s.asPart()
 	create.Mode, create.Access = unfinishedFile, meta.Write
@@ -410,10 +398,10 @@ func (p *putter) deposit(s *source, replaced *meta.Attr, together bool) (*meta.A
 		return nil, err
 	}
 	if s.fillsEmpty {
-		defer p.discard(s.placing, created, true)
+		defer p.discard(s.placing, created)
 		return p.fillEmpty(s, created.Attr, replaced)
 	}
-	made, err := p.fill(s, created, replaced, together)
+	made, err := p.fill(s, created, replaced)
 	if err != nil {
 		p.tidy(s.placing, created, err)
 		return nil, err
@@ -421,7 +409,7 @@ func (p *putter) deposit(s *source, replaced *meta.Attr, together bool) (*meta.A
 	return made, nil
 }
 
-func (p *putter) fill(s *source, created *meta.Reply, replaced *meta.Attr, together bool) (*meta.Attr, error) {
+func (p *putter) fill(s *source, created *meta.Reply, replaced *meta.Attr) (*meta.Attr, error) {
 	file := &created.Attr
 	for _, xattr := range s.xattrs {
 		var err error
@@ -438,22 +426,12 @@ func (p *putter) fill(s *source, created *meta.Reply, replaced *meta.Attr, toget
 	save.Op, save.Flags, save.Handle, save.IfVersion = meta.OpClose, meta.AndSet|s.Weight(), created.Handle, file.Version
 	save.Set |= meta.SetContent
 	save.Size, save.Digest, save.Value = content.Size, content.Digest, content.Locator
-	point := func() (*meta.Attr, error) { return p.change(save) }
-	switch {
-	case s.saysWhole, s.staysPart:
+	if s.saysWhole {
 		return p.saveWhole(s.placing, content, save, file.Inode, replaced)
-	case together:
-		point = func() (*meta.Attr, error) { return p.saveAndName(s.placing, save, created.Attr.Inode) }
-	case s.in.inVault:
-		defer func() { s.seal = nil }()
-		point = func() (*meta.Attr, error) { return p.saveAsPart(s.placing, save) }
 	}
-	file, err = p.save(content, point)
-	if err == nil && !together {
-		err = p.name(s.placing, file.Inode, replaced)
-	}
+	file, err = p.save(content, func() (*meta.Attr, error) { return p.change(save) })
 	if err == nil {
-		err = p.finishSeal(s.placing, file)
+		err = p.name(s.placing, file.Inode, replaced)
 	}
 	return file, err
 }

@@ -33,13 +33,12 @@ const (
 
 var (
 	// errParted says that a file could not be given its contents and its name in one step, and is to be made again.
-	errParted    = errors.New("its contents and its name were not set together")
-	errLeftEmpty = errors.New("an empty file is left under its name")
+	errParted = errors.New("its contents and its name were not set together")
 
 	errBeingWritten = fmt.Errorf("%w: somebody has the file at the target open for writing, so it stays; run the command again once it is closed", meta.Exists)
 )
 
-// isLeftEmpty reports whether a killed run gave a file its name and not its contents.
+// isLeftEmpty reports whether a killed run under rules 7 gave a file its name and not its contents.
 // Any other empty file may be one that a mount is writing, which the cell cannot tell.
 func isLeftEmpty(found *meta.Attr) bool {
 	return found != nil && isEmptyFile(found) && found.Mode == unfinishedFile
@@ -89,16 +88,16 @@ func (p *putter) unlink(ctx context.Context, e *placing, name string, inode uint
 // tidy removes a partial entry after a failure, if there was one. Otherwise the next run will.
 func (p *putter) tidy(e *placing, made *meta.Reply, failure error) {
 	if failure != nil && !client.IsOutage(failure) {
-		p.discard(e, made, !errors.Is(failure, errLeftEmpty))
+		p.discard(e, made)
 	}
 }
 
-func (p *putter) discard(e *placing, made *meta.Reply, mayClose bool) {
+func (p *putter) discard(e *placing, made *meta.Reply) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(p.ctx), tidyTime)
 	defer cancel()
 	err := p.unlink(ctx, e, e.partial, made.Attr.Inode)
 	// Closing an empty file that is still there would have a vault lock it. The session's end does not.
-	if err == nil && made.Handle != 0 && mayClose {
+	if err == nil && made.Handle != 0 {
 		_, _ = p.bulk.Do(ctx, &meta.Request{Op: meta.OpClose, Handle: made.Handle}) // it may be closed already
 	}
 }
@@ -115,12 +114,8 @@ func renameOf(e *placing, inode uint64) *meta.Request {
 	return rename
 }
 
-func (p *putter) rename(ctx context.Context, e *placing, request *meta.Request) (err error) {
-	if e.seal != nil {
-		err = p.renameAndSeal(ctx, e, request)
-	} else {
-		_, err = p.bulk.Do(ctx, request)
-	}
+func (p *putter) rename(ctx context.Context, e *placing, request *meta.Request) error {
+	_, err := p.bulk.Do(ctx, request)
 	if errors.Is(err, meta.Exists) {
 		return errOvertaken
 	}
@@ -226,29 +221,8 @@ func (p *putter) removeAndRename(e *placing, inode uint64, old *meta.Attr, guard
 	return nil
 }
 
-// saveAndName is for rules 7. It gives a file its contents and a free name in one frame, since a vault would lock it between the two.
-// The rename takes effect even if the save fails.
-func (p *putter) saveAndName(e *placing, save *meta.Request, inode uint64) (*meta.Attr, error) {
-	outcomes := p.bulk.DoPair(p.ctx, save, renameOf(e, inode))
-	saved, named := outcomes[0], outcomes[1]
-	switch {
-	case saved.Err == nil:
-		return &saved.Reply.Attr, p.finishRename(e, inode, named)
-	case named.Err != nil || errors.Is(saved.Err, meta.OutcomeUnknown):
-		return nil, saved.Err
-	}
-	err := p.unlink(context.WithoutCancel(p.ctx), e, e.name, inode)
-	switch {
-	case err != nil:
-		return nil, fmt.Errorf("%w: %w", err, errLeftEmpty)
-	case errors.Is(saved.Err, meta.VersionMismatch) || client.IsOutage(saved.Err):
-		return nil, errParted
-	}
-	return nil, saved.Err
-}
-
-// makeAndName makes an entry without contents, finishes it and gives it a free name in one frame, since a hold would freeze it in between,
-// and under rules 7 the vault too. No guard can name an inode that is yet to be made, so its partial name is one that nothing else can have.
+// makeAndName makes an entry without contents, finishes it and gives it a free name in one frame, since a hold would freeze it in between.
+// No guard can name an inode that is yet to be made, so its partial name is one that nothing else can have.
 func (p *putter) makeAndName(e *placing, create *meta.Request, xattrs []meta.Xattr) (*meta.Attr, error) {
 	stem := partialName(e.name)[:len(PartialPrefix)+stemDigits]
 	err := p.removeLeftovers(e, stem)

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 
-	"golang.org/x/sys/unix"
-
 	"ledgerline/meta"
 )
 
@@ -19,52 +17,6 @@ func sealOf(e *placing, file *meta.Attr) *meta.Request {
 	seal.Set, seal.IfInode = meta.SetSize|meta.SetMode|meta.SetMtime, file.Inode
 	seal.Size, seal.Mode, seal.Mtime = file.Size, file.Mode, e.Attr.Mtime
 	return seal
-}
-
-// saveAsPart is for rules 7. It saves and closes a partial file, and leaves its seal to the rename. The mtime
-// waits for the seal too, so that a later run can tell if that has not come. So does a read-only mode, which would refuse the seal.
-func (p *putter) saveAsPart(e *placing, saveAndClose *meta.Request) (*meta.Attr, error) {
-	save := *saveAndClose
-	save.Op, save.Flags, save.Set = meta.OpSetAttr, meta.Abandon|e.Weight(), save.Set&^meta.SetMtime
-	save.Mode |= unix.S_IWUSR
-	file, err := p.change(&save)
-	if err != nil {
-		return nil, err
-	}
-	e.seal = sealOf(e, file)
-	e.seal.Mode = saveAndClose.Mode
-	_, err = p.bulk.Do(p.ctx, &meta.Request{Op: meta.OpClose, Handle: save.Handle})
-	return file, err
-}
-
-// renameAndSeal sends the two in one frame. The seal goes by the new name, and so fails if the rename does.
-func (p *putter) renameAndSeal(ctx context.Context, e *placing, rename *meta.Request) error {
-	outcomes := p.bulk.DoPair(ctx, rename, new(*e.seal))
-	if outcomes[1].Err == nil {
-		e.seal = nil
-	}
-	return outcomes[0].Err
-}
-
-// finishSeal follows a rename whose seal may have failed, and goes on though the run has been stopped.
-// The seal sets the size, so it must not follow another's save.
-func (p *putter) finishSeal(e *placing, saved *meta.Attr) error {
-	if e.seal == nil {
-		return nil
-	}
-	ctx := context.WithoutCancel(p.ctx)
-	now, err := p.bulk.Do(ctx, e.request(meta.OpStat, e.name))
-	if err == nil && !hasSameContents(saved, &now.Attr) {
-		return errOvertaken
-	}
-	if err == nil {
-		e.seal.IfVersion = now.Attr.Version
-		_, err = p.bulk.Do(ctx, e.seal)
-	}
-	if err != nil {
-		return fmt.Errorf("%w: its copy may never settle; run the command again", err)
-	}
-	return nil
 }
 
 // keepFile is keep for a regular file, which a deposit that broke off may have left with all its contents, but as a part. A seal starts the settling

@@ -10,29 +10,8 @@ import (
 	"ledgerline/meta"
 )
 
-// This file deposits into a vault under rules 8. An entry is a part from its making, which no vault locks, and the
+// This file deposits into a vault. An entry is a part from its making, which no vault locks, and the
 // rename that gives it its name calls it whole. So a run can be killed anywhere. See journal/put-says-whole.md.
-
-// learnRules sets saysWhole. A cell's rules never fall, and what put does under rules 7 stays right after a switch.
-func (p *putter) learnRules(e *placing) error {
-	if !e.in.inVault {
-		return nil
-	}
-	cell := meta.CellOf(e.in.attr.Inode)
-	_, e.saysWhole = p.switched.Load(cell)
-	if e.saysWhole {
-		return nil
-	}
-	_, err := p.bulk.Do(p.ctx, &meta.Request{Op: meta.OpUsage, At: e.in.attr.Inode, Flags: meta.WithHistory | e.Weight()})
-	if errors.Is(err, client.ErrOlderRules) {
-		return nil
-	}
-	if err == nil {
-		e.saysWhole = true
-		p.switched.Store(cell, true)
-	}
-	return err
-}
 
 // asPart is the flag for the write that makes the entry.
 func (p *placing) asPart() meta.Flags {
@@ -46,7 +25,7 @@ func (p *placing) asPart() meta.Flags {
 //
 // A hold that came between the two would freeze the file under its partial name, so for a free name they leave together. The rename
 // names the contents, and so fails if the save does. That cannot tell an empty file from an unsaved one, but no hold freezes those.
-// The rename of what stays a part names nothing, and so follows the save. That needs no more than rules 7.
+// The rename of what stays a part names nothing, and so follows the save.
 func (p *putter) saveWhole(e *placing, content client.Content, save *meta.Request, inode uint64, replaced *meta.Attr) (*meta.Attr, error) {
 	save.Op, save.Flags = meta.OpSetAttr, meta.Abandon|e.Weight()
 	e.content = client.Content{Size: save.Size, Digest: save.Digest}

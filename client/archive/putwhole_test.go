@@ -162,14 +162,14 @@ func TestAPutAcrossASwitchOfRulesEndsWholeAndLocked(t *testing.T) {
 	for name, script := range originals {
 		t.Run(name, func(t *testing.T) {
 			for early, hasSwitched := 0, true; hasSwitched; early++ {
-				r := newRigOn(t, gatewaytest.StartUnder(t, 1, meta.Rules7))
+				r := newRigOn(t, gatewaytest.StartUnder(t, 1, meta.OldestRules))
 				r.shell("mkdir t; cd t; " + script + "; touch -h -d @1000 f")
 				r.makeVault(time.Minute)
 				must(r.session.MkdirAll(t.Context(), "/vault/old", 0o755))
 				r.leavePart("/vault/old/f", "draft\n")
 				writes := r.atEachWrite(func(number int, _ *meta.Call) {
 					if number == early {
-						r.cell.InterposeSwitch(meta.Rules8)
+						r.cell.InterposeSwitch(meta.NewestRules)
 					}
 				})
 				r.put("t/", "/vault/old")

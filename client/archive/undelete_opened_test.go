@@ -228,25 +228,23 @@ func TestNoLinkInAnOpenedDirectoryLeadsToAnEarlierRunsCopy(t *testing.T) {
 }
 
 func TestRecordsFromBeforeTheSwitchGetAWarningWhereNothingIsKnown(t *testing.T) {
-	for _, rules := range []meta.Rules{meta.Rules7, meta.Rules8} {
-		r := newRigOn(t, gatewaytest.StartUnder(t, 1, meta.Rules7))
-		for _, dir := range []string{"/before", "/after", "/never"} {
-			r.mkdir(dir, 0o750)
-			r.create(dir+"/f", "f", 0o644)
-			r.removeTree(dir + "/f")
-		}
-		r.chmod("/before", 0o755)
-		r.cell.Follow(rules)
-		r.chmod("/after", 0o711)
-		must(r.undelete(Restoration{}, "/never", ""))
-		r.warned(nil)
-		must(r.undelete(Restoration{}, "/before", ""))
-		r.warned(map[string]error{"/before": errOpeningUnknown})
-		r.hasMode("/before/f", 0o644)
-		must(r.undelete(Restoration{}, "/after", ""))
-		r.warned(map[meta.Rules]map[string]error{meta.Rules7: {"/after": errOpeningUnknown}, meta.Rules8: {"/after/f": errNarrowed}}[rules])
-		r.failed(nil)
+	r := newRig(t)
+	for _, dir := range []string{"/before", "/after", "/never"} {
+		r.mkdir(dir, 0o750)
+		r.create(dir+"/f", "f", 0o644)
+		r.removeTree(dir + "/f")
 	}
+	r.chmod("/before", 0o755)
+	r.cell.LeaveRules7()
+	r.chmod("/after", 0o711)
+	must(r.undelete(Restoration{}, "/never", ""))
+	r.warned(nil)
+	must(r.undelete(Restoration{}, "/before", ""))
+	r.warned(map[string]error{"/before": errOpeningUnknown})
+	r.hasMode("/before/f", 0o644)
+	must(r.undelete(Restoration{}, "/after", ""))
+	r.warned(map[string]error{"/after/f": errNarrowed})
+	r.failed(nil)
 }
 
 func TestAnOpenedDirectoryGetsNoNameOrTargetThatItHid(t *testing.T) {

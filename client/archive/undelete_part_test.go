@@ -12,7 +12,7 @@ import (
 
 // inAVault runs a test under both rules, as the administrator and as a user.
 func inAVault(t *testing.T, test func(r *rig, caller meta.Caller)) {
-	for _, rules := range []meta.Rules{meta.Rules7, meta.Rules8} {
+	for _, rules := range []meta.Rules{meta.OldestRules, meta.NewestRules} {
 		for _, caller := range []meta.Caller{gatewaytest.Admin, gatewaytest.User} {
 			t.Run(fmt.Sprint(caller.Name, " under rules ", rules), func(t *testing.T) {
 				r := newRigOn(t, gatewaytest.StartUnder(t, 1, rules))
@@ -131,7 +131,7 @@ func TestAnUndeleteThatIsKilledAtAnyWriteLocksNothingUnfinished(t *testing.T) {
 		rules  meta.Rules
 		script string
 	}{
-		"a part under rules 7": {meta.Rules7, ""},
+		"a part under rules 9": {meta.Rules9, ""},
 		"a part":               {meta.Rules8, ""},
 		"a file":               {meta.Rules8, originals["a file"]},
 		"an empty file":        {meta.Rules8, originals["an empty file"]},

@@ -27,41 +27,40 @@ func (r *rig) removeOne() {
 	r.removeTree("/t/removed")
 }
 
-func (r *rig) switchRules(rules meta.Rules) {
-	r.cell.Follow(rules)
+func (r *rig) leaveRules7() {
+	r.cell.LeaveRules7()
 	r.send(meta.Request{Op: meta.OpSetAttr, Path: "/t"}) // a round notes the switch
 }
 
 func TestAnOverwriteThatLeftNoRecordIsNamedAfterTheSwitch(t *testing.T) {
-	for _, rules := range []meta.Rules{meta.Rules7, meta.Rules8} {
-		r := newRigOn(t, gatewaytest.StartUnder(t, 1, meta.Rules7))
-		r.mkdir("/t", 0o755)
-		for _, name := range []string{"/t/once", "/t/twice", "/t/touched"} {
-			r.send(meta.Request{Op: meta.OpCreate, Path: name, Mode: 0o644})
-		}
-		how := Restoration{Since: time.Now(), Replace: true}
-		r.send(meta.Request{Op: meta.OpCreate, Path: "/t/new", Mode: 0o644})
-		for _, name := range []string{"/t/new", "/t/once", "/t/twice"} {
-			r.fillAsRules6(name)
-		}
-		r.send(saving("/t/twice", "later"))
-		r.send(meta.Request{Op: meta.OpSetAttr, Path: "/t/touched", Set: meta.SetAtimeNow | meta.SetMtimeNow})
-		r.switchRules(rules)
-		must(r.undelete(how, "/t", ""))
-		r.failed(map[string]error{"/t/once": errUnrecorded, "/t/twice": errUnrecorded})
-		r.warned(nil)
-		r.equal("what no record could mend", r.lstat("/t/twice").Locator, "later")
+	r := newRig(t)
+	r.mkdir("/t", 0o755)
+	for _, name := range []string{"/t/once", "/t/twice", "/t/touched"} {
+		r.send(meta.Request{Op: meta.OpCreate, Path: name, Mode: 0o644})
 	}
+	how := Restoration{Since: time.Now(), Replace: true}
+	r.send(meta.Request{Op: meta.OpCreate, Path: "/t/new", Mode: 0o644})
+	for _, name := range []string{"/t/new", "/t/once", "/t/twice"} {
+		r.fillAsRules6(name)
+	}
+	r.send(saving("/t/twice", "later"))
+	r.send(meta.Request{Op: meta.OpSetAttr, Path: "/t/touched", Set: meta.SetAtimeNow | meta.SetMtimeNow})
+	r.leaveRules7()
+	must(r.undelete(how, "/t", ""))
+	r.failed(map[string]error{"/t/once": errUnrecorded, "/t/twice": errUnrecorded})
+	r.warned(nil)
+	r.equal("what no record could mend", r.lstat("/t/twice").Locator, "later")
 }
 
 func TestAnUpgradedCellDoubtsOnlyWhatRules6CanHaveHidden(t *testing.T) {
 	touch := func(r *rig) { r.setMtime("/t/old", time.Now()) }
 	for name, c := range map[string]struct {
-		// The time to go back to is after before, and the switch after between.
+		// The time to go back to is after before, and the switch after between, unless it is first.
+		switchesFirst          bool
 		before, between, after func(*rig)
 		warnings               map[string]error
 	}{
-		"a time after the switch": {before: func(r *rig) { r.switchRules(meta.Rules8) }, after: touch},
+		"a time after the switch": {switchesFirst: true, before: (*rig).leaveRules7, after: touch},
 		"a record of an empty file": {between: touch, before: func(r *rig) {
 			r.send(meta.Request{Op: meta.OpCreate, Path: "/t/other", Mode: 0o644})
 			r.send(saving("/t/other", "first"))
@@ -78,7 +77,7 @@ func TestAnUpgradedCellDoubtsOnlyWhatRules6CanHaveHidden(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := newRigOn(t, gatewaytest.StartUnder(t, 1, meta.Rules7))
+			r := newRig(t)
 			do := func(step func(*rig)) {
 				if step != nil {
 					step(r)
@@ -90,7 +89,9 @@ func TestAnUpgradedCellDoubtsOnlyWhatRules6CanHaveHidden(t *testing.T) {
 			do(c.before)
 			how := Restoration{Since: time.Now(), Replace: true}
 			do(c.between)
-			r.switchRules(meta.Rules8)
+			if !c.switchesFirst {
+				r.leaveRules7()
+			}
 			do(c.after)
 			r.removeOne()
 			must(r.undelete(how, "/t", ""))
@@ -169,13 +170,14 @@ func TestAnOverwriteWhoseRecordIsGoneIsNamed(t *testing.T) {
 	}
 }
 
-func TestUnderRules7AnEmptyFileThatAShellOverwroteComesBack(t *testing.T) {
-	r := newRigOn(t, gatewaytest.StartUnder(t, 1, meta.Rules7))
+func TestAnEmptyFileThatAShellOverwroteUnderRules7ComesBack(t *testing.T) {
+	r := newRig(t)
 	r.mkdir("/t", 0o755)
 	r.send(meta.Request{Op: meta.OpCreate, Path: "/t/f", Mode: 0o644})
 	how := Restoration{Since: time.Now(), Replace: true}
 	r.setMtime("/t/f", time.Now()) // which is all that truncating an empty file does
 	r.send(saving("/t/f", "junk"))
+	r.leaveRules7()
 	must(r.undelete(how, "/t", ""))
 	r.failed(nil)
 	r.equal("its size", r.lstat("/t/f").Size, uint64(0))

@@ -45,11 +45,11 @@ func (u *undeleter) openedSince(g *generation, t *trashed) (exposure, error) {
 		return 0, err
 	}
 	way, err := u.wayOf(g)
-	isKnown := facts.history != nil && facts.history.Switched <= t.Time
+	isKnown := facts.history.Switched <= t.Time
 	switch {
 	case err != nil:
 		return 0, err
-	case facts.history != nil && facts.history.Opened >= t.Time:
+	case facts.history.Opened >= t.Time:
 		return exposed, nil
 	case slices.ContainsFunc(way, func(p passage) bool { return p == lostWay || p.opened >= t.Time }):
 		return exposed, nil
@@ -222,11 +222,7 @@ func (u *undeleter) exposureOfLinks(file *meta.Attr, t *trashed) (worst exposure
 		return 0, err
 	}
 	if places == nil {
-		facts, err := u.factsOf(meta.CellOf(file.Inode))
-		if err == nil && hadNames && facts.history == nil {
-			return unknowable, nil // nor could anything be known of a directory that was found
-		}
-		return anywhere, err
+		return anywhere, nil
 	}
 	for _, place := range places {
 		one, err := u.exposureIn(place, t, hadNames)

@@ -15,7 +15,6 @@ import (
 var (
 	errStillAPart = fmt.Errorf("%w; it is back as a part, which its vault does not lock", ErrPart)
 	errOnlyAPart  = fmt.Errorf("%w; it is back, but outside a vault nothing shows that it is unfinished", ErrPart)
-	errNoPartsYet = fmt.Errorf("%w; before rules 8 a vault would lock it all the same, so bring it back elsewhere with --to", ErrPart)
 )
 
 // WasPart reports whether a record is of a deposit that its writer had not finished.

@@ -124,16 +124,14 @@ func (u *undeleter) isShownEachOverwrite(a *meta.Attr) bool {
 	return u.bulk.Client().SeesAllTrash() || u.owns(a) && (b == nil || b.hasAllNamesInTree(a))
 }
 
-// lackOfAPutRecord goes by the deadline of the record of a file's last overwrite, which rules 7 do not tell.
+// lackOfAPutRecord goes by the deadline of the record of a file's last overwrite.
 func (u *undeleter) lackOfAPutRecord(t *meta.Trashed, facts *cellFacts) lack {
 	n, a, deadline := &u.inodes, &t.Attr, t.Overwritten
 	looksWritten, isShown, period := n.looksWritten(a), u.isShownEachOverwrite(a), facts.gauges.Period()
 	last := n.lastOverwrites[a.Inode]
 	mayBeLast := last.deadline == deadline && !last.isOutdatedBy(a) // all the overwrites of one span have one deadline
 	switch {
-	case facts.history == nil && looksWritten && (!isShown || time.Since(n.since) > period):
-		return seemsToLack
-	case facts.history == nil, deadline == 0, facts.wallTime(deadline).Before(n.since):
+	case deadline == 0, facts.wallTime(deadline).Before(n.since):
 		return lacksNothing
 	case mayBeLast && isShown && looksWritten && isEmptyFile(a):
 		return mayLack // no blob tells a later truncation from a touch
@@ -168,9 +166,9 @@ func (n *inodes) lackUnderRules6(t *meta.Trashed, facts *cellFacts) lack {
 		return lacksNothing
 	case t.Kind == meta.Overwritten && isBlankFile(a) && t.Overwritten == 0:
 		return lacksNothing // this is the record of its first filling, and its mtime is from the truncation of a shell's >
-	case switched != nil && (!time.Unix(0, switched.Switched).After(n.since) || switched.Switched == born):
+	case !time.Unix(0, switched.Switched).After(n.since), switched.Switched == born:
 		return lacksNothing
-	case switched != nil && switched.Switched <= min(a.Mtime, a.Ctime):
+	case switched.Switched <= min(a.Mtime, a.Ctime):
 		return mayLack // this mtime is from no such overwrite
 	case n.isAgeless(a) && a.Atime < max(c.lastBeforeTime, born):
 		return mayLack // its atime is older than it can be, as a new copy's is

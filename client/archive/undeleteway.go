@@ -15,7 +15,7 @@ import (
 // cellFacts is what Undelete asks each cell once.
 type cellFacts struct {
 	root meta.Attr
-	// history is the root's. It is nil under rules 7.
+	// history is the root's.
 	history *meta.History
 	// gauges are as they were at readAt.
 	gauges *meta.Gauges
@@ -40,12 +40,7 @@ func (f *cellFacts) wallTime(leaseTime uint64) time.Time {
 	return time.UnixMilli(f.readAt.UnixMilli() + int64(leaseTime-f.gauges.LeaseTime))
 }
 
-// historyOf returns a zero one under rules 7.
 func (u *undeleter) historyOf(e *walk.Entry) (meta.History, error) {
-	facts, err := u.factsOf(meta.CellOf(e.Attr.Inode))
-	if err != nil || facts.history == nil {
-		return meta.History{}, err
-	}
 	request := e.Request(meta.OpUsage)
 	request.Flags |= meta.WithHistory
 	reply, err := u.bulk.Do(u.ctx, request)

@@ -3,7 +3,6 @@ package walk
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -21,10 +20,8 @@ const (
 )
 
 var (
-	// ErrOldRules is the ErrChanged of a tree that never rests, in a cell that records no arrivals.
-	ErrOldRules = fmt.Errorf("%w: it keeps changing, and its cell cannot tell what has moved until `ledgerline switch-rules` is run; do that, or stop the writers", ErrChanged)
-	errOutrun   = fmt.Errorf("%w: it keeps changing, and its cell has renamed more than the walk could follow; run the command again", ErrChanged)
-	errLeapt    = fmt.Errorf("%w: it keeps changing, and its cell was recovered or admitted a monitor meanwhile; run the command again", ErrChanged)
+	errOutrun = fmt.Errorf("%w: it keeps changing, and its cell has renamed more than the walk could follow; run the command again", ErrChanged)
+	errLeapt  = fmt.Errorf("%w: it keeps changing, and its cell was recovered or admitted a monitor meanwhile; run the command again", ErrChanged)
 )
 
 // follower copies the rings of arrivals (spec/SPEC.md §8) of a tree's cells for as long as a walk lasts, since a ring soon forgets.
@@ -57,14 +54,10 @@ func follow(ctx context.Context, c *client.Client, top *Entry) (*follower, error
 			continue
 		}
 		moves, err := f.read(ctx, cell, math.MaxUint64, 1)
-		switch {
-		case errors.Is(err, client.ErrOlderRules):
-			f.gap = ErrOldRules
-		case err != nil:
+		if err != nil {
 			return nil, err
-		default:
-			f.rings[cell] = &ring{leap: moves.Leap, cursor: moves.Count}
 		}
+		f.rings[cell] = &ring{leap: moves.Leap, cursor: moves.Count}
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var polling sync.WaitGroup

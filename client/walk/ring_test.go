@@ -83,16 +83,6 @@ func (b *busyTree) plantPair(dir string) {
 	b.cell.Plant(byAdmin(meta.OpCreate, dir+"/y", ""))
 }
 
-func TestAWalkOfABusyTreeFailsUnderRules7(t *testing.T) {
-	err := newBusyTree(t, meta.Rules7).walk(t)
-	expectChanged(t, err, "switch-rules")
-
-	b := newBusyTree(t, meta.Rules7)
-	b.inFirstPass = func() { b.cell.Follow(meta.Rules8) }
-	err = b.walk(t)
-	expectChanged(t, err, "switch-rules")
-}
-
 func TestAWalkOfABusyTreeFailsIfItsCellLeaps(t *testing.T) {
 	b := newBusyTree(t, meta.Rules8)
 	b.inFirstPass = func() { b.cell.Recover(b.cell.Copy()) }

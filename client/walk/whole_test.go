@@ -386,11 +386,7 @@ func TestAWalkThatSucceedsHasMetAllThatStayedInTheTree(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			eachSeed(t, 48, func(t *testing.T, seed uint64) {
-				rules := meta.Rules8
-				if seed >= 40 {
-					rules = meta.Rules7
-				}
-				for _, err := range newTrial(t, rules, seed).walk(seed%8 >= 4, writer) {
+				for _, err := range newTrial(t, meta.Rules8, seed).walk(seed%8 >= 4, writer) {
 					if !errors.Is(err, walk.ErrChanged) {
 						t.Error(err)
 					}

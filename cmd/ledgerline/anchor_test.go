@@ -88,16 +88,15 @@ func TestAHiddenDigestIsShownAsSuch(t *testing.T) {
 
 func TestAHoldThatBreaksOffAsksToBeRepeated(t *testing.T) {
 	cell, _, s := startWithSession(t)
-	cell.Follow(meta.Rules7) // later ones protect a few links in the hold's own write
 	must(s.Create(t.Context(), "/f", 0o644, client.Content{}))
-	must(s.Link(t.Context(), "/f", "/g"))
+	linkTooWidely(t, s, "/f")
 	cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
 		if slices.ContainsFunc(calls, func(c meta.Call) bool { return c.Op == meta.OpPin }) {
 			return gatewaytest.NoMajority
 		}
 		return gatewaytest.Answered
 	})
-	err := runLine(t, io.Discard, "hold case /f")
+	err := runLine(t, io.Discard, "hold --stepwise case /f")
 	if !errors.Is(err, meta.OutcomeUnknown) || !strings.Contains(err.Error(), "again even if the lock shows") {
 		t.Errorf("the hold gave %v", err)
 	}

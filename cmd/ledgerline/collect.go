@@ -73,9 +73,6 @@ releases stored, since nothing shows in which history that was.`,
 		if result.Unchecked > 0 {
 			text += fmt.Sprintf("; kept %d whose files the cell was too busy to find", result.Unchecked)
 		}
-		if result.Unproven > 0 {
-			text += fmt.Sprintf("; kept %d that it cannot prove unused while the tree keeps changing (run `ledgerline switch-rules`, or stop the writers)", result.Unproven)
-		}
 		if result.Locked > 0 {
 			text += fmt.Sprintf("; the bucket keeps the versions of %d, by Object Lock or by its policy", result.Locked)
 		}

@@ -9,7 +9,6 @@ import (
 	"ledgerline/api"
 	"ledgerline/client"
 	"ledgerline/internal/core/revocation"
-	"ledgerline/meta"
 )
 
 const (
@@ -56,15 +55,12 @@ func confirmRevocations(ctx context.Context, admin client.Admin, sent, lapsed []
 	if len(sent)+len(lapsed) == 0 {
 		return nil
 	}
-	rules, wallTime, err := admin.Standing(ctx)
+	_, wallTime, err := admin.Standing(ctx)
 	if err != nil {
 		return err
 	}
 	due, _ := byExpiry(lapsed, wallTime)
-	if rules >= meta.Rules8 { // until then a node of release 0.6.0 may have left them out
-		sent = sent[:min(len(sent), 1)]
-	}
-	return repeatRevocations(ctx, admin, slices.Concat(sent, due))
+	return repeatRevocations(ctx, admin, slices.Concat(sent[:min(len(sent), 1)], due))
 }
 
 // repeatRevocations returns once a cell that has just got a leader has them on its seats' disks.

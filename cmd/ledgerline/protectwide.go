@@ -11,13 +11,11 @@ import (
 var errTooWide = advised{fmt.Errorf("%w: its links are in too many directories to protect all their paths at once; "+
 	"remove some, or have an administrator with uid 0 add --stepwise", meta.TooManyLinks)}
 
-// send asks for steps only where they are needed, since rules 7 take them unasked and lack the flag.
 func (p *protector) send(ctx context.Context, do func(context.Context, *meta.Request) (*meta.Reply, error), request meta.Request) (*meta.Reply, error) {
-	reply, err := do(ctx, new(request))
-	if p.stepwise && errors.Is(err, meta.TooManyLinks) {
+	if p.stepwise {
 		request.Flags |= meta.Stepwise
-		reply, err = do(ctx, &request)
 	}
+	reply, err := do(ctx, &request)
 	if errors.Is(err, meta.TooManyLinks) {
 		return nil, errTooWide
 	}

@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"ledgerline/client"
 	"ledgerline/client/archive"
 	"ledgerline/client/walk"
 	"ledgerline/internal/daemon/pki"
@@ -37,10 +36,6 @@ func checkReceiptPossible(in *invocation, file, remote string) error {
 	}
 	if path.Clean("/"+remote) == "/" && len(in.Cells()) > 1 {
 		return advised{fmt.Errorf("%w: a receipt is one cell's, and the root is in several; deposit into a directory", meta.Invalid)}
-	}
-	_, err = in.Do(in.ctx, &meta.Request{Op: meta.OpStat, Flags: meta.NoLocator})
-	if errors.Is(err, client.ErrOlderRules) {
-		return advised{fmt.Errorf("%w: a receipt needs rules 8; an administrator must run `ledgerline switch-rules 8`", err)}
 	}
 	return nil
 }

@@ -102,7 +102,7 @@ func (in *invocation) recount(path string) error {
 	return cmp.Or(failure, err)
 }
 
-// watch returns the way to end the feed, which leaves alone one that was there before, and under rules 7 one that another asks for meanwhile.
+// watch returns the way to end the feed, which leaves alone one that was there before, and one that another asks for meanwhile.
 func (c *counter) watch() (unwatch func(), err error) {
 	_, err = c.Do(c.ctx, &meta.Request{Op: meta.OpChanges, At: c.account})
 	isNew := errors.Is(err, meta.Invalid)

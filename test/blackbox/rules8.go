@@ -21,9 +21,6 @@ import (
 func (l *load) addRules8() {
 	l.keepTime()
 	l.addQuota()
-	if l.oldRules {
-		return
-	}
 	l.repeat(l.newWorker(l.seed).newWide().step)
 	for range 2 {
 		n := &numberer{worker: l.newWorker(l.seed), fates: map[string]bool{}}

@@ -247,16 +247,12 @@ func (mgr *Manager) receivePart(from string, part *wire.CheckpointPart) {
 	}
 	d := f.pending[i]
 	// One of another size may answer an earlier request.
-	fills := func(limit int) bool { return uint64(len(part.Data)) == min(part.Size-part.Offset, uint64(limit)) }
-	if part.Statement != nil && !fills(d.asked) && !fills(mgr.partBytes) {
+	if part.Statement != nil && uint64(len(part.Data)) != min(part.Size-part.Offset, uint64(d.asked)) {
 		return
 	}
 	verdict := mgr.judgePart(d, part)
-	if verdict == partial || verdict == complete {
-		if d.isRetry {
-			f.lateRetries = 0
-		}
-		mgr.pay(from, max(len(part.Data)-d.asked, 0))
+	if d.isRetry && (verdict == partial || verdict == complete) {
+		f.lateRetries = 0
 	}
 	d.isRetry = false
 	switch verdict {

@@ -18,7 +18,6 @@ import (
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/variant"
-	"ledgerline/internal/core/wal"
 	"ledgerline/internal/core/wire"
 )
 
@@ -350,13 +349,8 @@ func (mgr *Manager) logNext() bool {
 	}
 	mgr.logged = number
 	changes, inLog := h.changes, h.inLog
-	// A warden reads this log before it gives a store up, and one of the last release may outlive the switch.
-	wardenFollows := mgr.view.Member(mgr.self.ID).GetProcess().GetLogFormat() >= wal.Format
 	mgr.writeLog(func() (err error) {
-		if wardenFollows {
-			err = mgr.checkpointLog.log.Follow(wire.RulesOf(c))
-		}
-		if err == nil && !inLog {
+		if !inLog {
 			err = mgr.checkpointLog.putChanges(number, changes)
 		}
 		if err == nil {

@@ -42,7 +42,7 @@ func (s *seat) record(batch []*step) error {
 	for _, step := range batch {
 		s.votes = step.seal(s.votes)
 		answersWrites = answersWrites || step.revokes || len(step.round.Writes) > 0 || len(step.results.Changes) > 0
-		if err := s.journal.append(step.entry, step.round.Rules); err != nil {
+		if err := s.journal.append(step.entry); err != nil {
 			return err
 		}
 	}

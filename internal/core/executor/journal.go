@@ -10,7 +10,6 @@ import (
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wal"
 	"ledgerline/internal/core/wire"
-	"ledgerline/meta"
 )
 
 const journalDir = "journal"
@@ -63,10 +62,7 @@ func parseEntry(record []byte) (*wire.JournalEntry, error) {
 	return entry, nil
 }
 
-func (j *journal) append(entry *wire.JournalEntry, rules meta.Rules) (err error) {
-	if err = j.log.Follow(rules); err != nil {
-		return err
-	}
+func (j *journal) append(entry *wire.JournalEntry) (err error) {
 	if j.scratch, err = (proto.MarshalOptions{}).MarshalAppend(j.scratch[:0], entry); err != nil {
 		return err
 	}

@@ -11,7 +11,6 @@ import (
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/lab/simdisk"
 	"ledgerline/internal/lab/waltest"
-	"ledgerline/meta"
 )
 
 // FuzzJournal demands of any records either a verdict of damage, or a journal
@@ -40,7 +39,7 @@ func FuzzJournal(f *testing.F) {
 		if found.last != highest {
 			t.Fatalf("the head is round %d, not %d", found.last, highest)
 		}
-		if err := errors.Join(j.trim(trimmed), j.append(&wire.JournalEntry{Number: highest | 1}, meta.NewestRules), j.flush(true)); err != nil {
+		if err := errors.Join(j.trim(trimmed), j.append(&wire.JournalEntry{Number: highest | 1}), j.flush(true)); err != nil {
 			t.Fatal(err)
 		}
 	})
@@ -55,7 +54,7 @@ func TestRoundsThatDamageCutsOffAreKeptWhileTheyAreNeeded(t *testing.T) {
 			t.Fatal(err)
 		}
 		for round := from; round <= through; round++ {
-			err = errors.Join(err, j.trim(trimmed), j.append(&wire.JournalEntry{Number: round, Round: marked(round)}, meta.Rules7), j.flush(true))
+			err = errors.Join(err, j.trim(trimmed), j.append(&wire.JournalEntry{Number: round, Round: marked(round)}), j.flush(true))
 		}
 		if err != nil {
 			t.Fatal(err)

@@ -6,7 +6,6 @@ import (
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/lab/simdisk"
-	"ledgerline/meta"
 )
 
 // Nothing is trimmed while a variant rebuilds its only copy, and then everything is at once.
@@ -21,7 +20,7 @@ func TestALongBacklogOfJournalFilesIsFreedSoonAndInSmallSteps(t *testing.T) {
 	fs := r.env.Disk()
 	filler := make([]byte, fs.SegmentBytes())
 	for round := range uint64(backlogFiles) {
-		err := h.journal.append(&wire.JournalEntry{Number: round + 1, Hash: filler}, meta.Rules7)
+		err := h.journal.append(&wire.JournalEntry{Number: round + 1, Hash: filler})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -74,7 +74,6 @@ func (who *Conn) Submit(r voter.Request) {
 		r.To.Deliver(r.Tag, disksFull.Reply())
 		return
 	}
-	r.To = who.withRepeatUnderRules7(r)
 	in.userLimit.note(&r)
 	in.enqueue(queuedCall{who: who, request: r})
 }

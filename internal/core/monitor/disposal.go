@@ -15,7 +15,7 @@ import (
 const recentCheckpoints = 12
 
 func (m *Monitor) answerWarden(warden string, asked *wire.Processes) {
-	report := &wire.DisposalReport{AskedAt: asked.AskedAt, Directives: m.directives(), Reach: m.reach(), BroughtForward: m.showsBroughtForward()}
+	report := &wire.DisposalReport{AskedAt: asked.AskedAt, Directives: m.directives(), Reach: m.reach(), ForwardTo: uint32(m.forwardTo())}
 	report.Life = m.state.CommittedLife()
 	m.describeLayout(report, asked)
 	wantsToDelete := func(p *wire.Process) bool { return p.SetAside != "" || p.Waiting != "" }

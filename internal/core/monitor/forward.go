@@ -18,15 +18,10 @@ func (m *Monitor) checkBroughtForward() error {
 		return nil
 	}
 	err := node.CheckRules(wire.RulesOf(m.state))
-	switch {
-	case err != nil:
-		return err
-	case m.state.Migrating:
-		return node.ErrMigrating
-	case m.mayReplayOlderRules():
+	if err == nil && m.mayReplayOlderRules() {
 		return node.ErrJustSwitched
 	}
-	return nil
+	return err
 }
 
 // mayReplayOlderRules looks at the first round after the trimmed checkpoint. No seat or replay starts before that, and rules never fall.
@@ -51,8 +46,11 @@ func (m *Monitor) checkFitToLead() error {
 	return m.checkBroughtForward()
 }
 
-// showsBroughtForward is what a warden is told.
-func (m *Monitor) showsBroughtForward() bool {
+// forwardTo is what a warden is told. It names the rules, since another release may be brought forward to others.
+func (m *Monitor) forwardTo() meta.Rules {
 	m.isForward = m.isForward || m.state.Round > 0 && m.checkBroughtForward() == nil
-	return m.isForward
+	if !m.isForward {
+		return 0
+	}
+	return meta.OldestRules
 }

@@ -26,6 +26,7 @@ import (
 	"ledgerline/internal/core/monitor/state"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
+	"ledgerline/meta"
 )
 
 // Monitor is one monitor's actor.
@@ -81,7 +82,7 @@ func New(env node.Env, cell *node.Cell, note Note) (node.Actor, error) {
 	if err == nil {
 		err = m.replay(storage)
 	}
-	if err == nil && !cell.BroughtForward {
+	if err == nil && cell.ForwardTo < meta.OldestRules {
 		err = m.checkBroughtForward()
 	}
 	if errors.Is(err, node.ErrForeign) {

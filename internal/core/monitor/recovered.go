@@ -41,7 +41,7 @@ func WriteRecovered(fs disk.FS, cell *node.Cell, first *wire.State, rounds [][]b
 		Metadata: &raftpb.SnapshotMetadata{Index: new(index), Term: new(term), ConfState: voters(len(cell.Monitors))},
 	}
 	contents := &raftpb.Message{Snapshot: snapshot, Term: new(term)}
-	// An empty entry comes first, as in 0.6.0: machines of both releases must install the same log.
+	// An empty entry comes first, as in 0.7.0: machines of both releases must install the same log.
 	for _, round := range slices.Concat([][]byte{nil}, rounds) {
 		index++
 		contents.Entries = append(contents.Entries, &raftpb.Entry{Term: new(term), Index: new(index), Data: round})

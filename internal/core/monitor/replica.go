@@ -16,7 +16,6 @@ import (
 	"ledgerline/internal/core/monitor/timeout"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
-	"ledgerline/meta"
 )
 
 const (
@@ -477,8 +476,7 @@ func (r *replica) save() {
 	r.unsaved = nil
 	r.whenSaved = nil
 	r.saving = true
-	rules := wire.RulesOf(r.m.state)
-	r.disk.Do(func() error { return r.write(batch, rules) }, func() {
+	r.disk.Do(func() error { return r.write(batch) }, func() {
 		r.saving = false
 		if len(batch) > 0 {
 			r.savedIn = r.savingFor
@@ -499,13 +497,9 @@ func (r *replica) save() {
 }
 
 // write runs on the log's worker.
-func (r *replica) write(batch []*raftpb.Message, rules meta.Rules) error {
+func (r *replica) write(batch []*raftpb.Message) error {
 	if len(batch) == 0 {
 		return nil
-	}
-	err := r.log.Follow(rules)
-	if err != nil {
-		return err
 	}
 	return r.log.Save(batch)
 }

@@ -65,19 +65,3 @@ func TestOnlyACellWithoutRoundsStartsOnTheNewestRules(t *testing.T) {
 		t.Errorf("a cell from before rules had versions goes on with rules %d", got)
 	}
 }
-
-func TestOnlyASwitchFromRules5BeginsAMigration(t *testing.T) {
-	fresh, upgraded := state.Genesis(), state.Genesis()
-	fresh.Apply(&wire.Round{Rules: 6}, nil)
-	for _, rules := range []uint32{5, 6, 6} {
-		upgraded.Apply(&wire.Round{Rules: rules}, nil)
-	}
-	if fresh.Migrating || !upgraded.Migrating {
-		t.Errorf("a new cell migrates: %v; an upgraded one: %v", fresh.Migrating, upgraded.Migrating)
-	}
-	upgraded.Apply(&wire.Round{Rules: 6, Migrated: true}, nil)
-	upgraded.Apply(&wire.Round{Rules: 6}, nil)
-	if upgraded.Migrating {
-		t.Error("the migration does not end")
-	}
-}

@@ -75,8 +75,8 @@ type Cell struct {
 	Added bool
 	// Founded tells a monitor that the cell may have begun already, so that empty logs mean a loss.
 	Founded bool
-	// BroughtForward tells a monitor that another's log needs no rules that this release lacks. If its own does, that is only a stale copy.
-	BroughtForward bool
+	// ForwardTo tells a monitor that another's log needs no rules older than these. If its own does, that is only a stale copy.
+	ForwardTo meta.Rules
 	// NotesFounding tells a monitor that wardens will say when they have noted the cell's beginning.
 	NotesFounding bool
 	// RecoveredAt tells a monitor of the cell's last recovery, which its own disk may have forgotten. It is 0 if none is known.

@@ -9,12 +9,10 @@ import (
 // ExportAndImport is what an operator is told of a cell whose rules are older than meta.Rules4.
 const ExportAndImport = "cannot be upgraded in place: run `ledgerline export` with the release that it ran, and `ledgerline import` with this one, into a new folder"
 
-// These refuse a cell that release 0.6.0 has yet to bring forward, and name the step.
+// These refuse a cell that an earlier release has yet to bring forward, and name the step.
 var (
-	ErrMigrating = fmt.Errorf("%w: the cell's migration to rules 6 has not ended: run it with release 0.6.0, "+
-		"run that release's `ledgerline switch-rules 7` again, and upgrade once `ledgerline status` says healthy", ErrForeign)
-	ErrJustSwitched = fmt.Errorf("%w: the cell could still replay rounds from before its switch to rules 7: "+
-		"run it with release 0.6.0 until `ledgerline status` has said healthy for a minute, and then upgrade", ErrForeign)
+	ErrJustSwitched = fmt.Errorf("%w: the cell could still replay rounds from before its switch to rules 8: "+
+		"run it with release 0.7.0 until `ledgerline status` has said healthy for a minute, and then upgrade", ErrForeign)
 	ErrOlderImport = fmt.Errorf("%w: an older release imported the cell, and it has never run: "+
 		"run `ledgerline import` with this one, into a new folder", ErrForeign)
 )
@@ -24,7 +22,10 @@ func CheckRules(rules meta.Rules) error {
 	if rules < meta.Rules4 || rules >= meta.OldestRules {
 		return CheckRecords(rules)
 	}
-	steps := "run it with release 0.6.0, and run that release's `ledgerline switch-rules 7` first"
+	steps := "run it with release 0.7.0, and run that release's `ledgerline switch-rules 8` first"
+	if rules < meta.Rules7 {
+		steps = "run it with release 0.6.0, and run that release's `ledgerline switch-rules 7`; then " + steps
+	}
 	if rules == meta.Rules4 {
 		steps = "run it with release 0.4.0, and run `ledgerline switch-rules 5`; then " + steps
 	}

@@ -37,7 +37,7 @@ func (v *Voter) meetLeader() {
 		case b.sentTo == "" || b.answered:
 		case b.class.reads():
 			v.sendAgain(b)
-		case b.sentBy.BindsTerms && v.view.BindsTerms && b.sentBy.Term < v.view.Term:
+		case b.sentBy.Term < v.view.Term:
 			unresolved = append(unresolved, &wire.Unresolved{Bundle: b.id, Term: b.sentBy.Term, AfterRound: b.sentBy.Round})
 			b.deadline = min(b.openedAt+boxTicks, v.ticks+resolveTicks)
 		default:

@@ -23,7 +23,7 @@ func TestTranscripts(t *testing.T) {
 		var w *world
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
 			if d.Cmd == "gateway" {
-				w = &world{view: &wire.View{Term: 1, Leader: "m1", BindsTerms: true}}
+				w = &world{view: &wire.View{Term: 1, Leader: "m1"}}
 				w.voter = New(w)
 				var seats []string
 				for _, arg := range d.CmdArgs {
@@ -66,8 +66,8 @@ func (w *world) do(t *testing.T, words []string) {
 		w.announce(w.view.Epoch-1, args)
 	case "deposed-view":
 		w.announceAsDeposed(args[0], args[1:])
-	case "lead", "old-lead": // the latter is a leader of the last release
-		w.view = &wire.View{Term: w.view.Term + 1, Leader: args[0], Epoch: w.view.Epoch, Seats: w.view.Seats, BindsTerms: verb == "lead"}
+	case "lead":
+		w.view = &wire.View{Term: w.view.Term + 1, Leader: args[0], Epoch: w.view.Epoch, Seats: w.view.Seats}
 		w.receive(args[0], &wire.Message{Body: &wire.Message_View{View: w.view}})
 	case "lose":
 		w.voter.Link(&node.Peer{ID: args[0]}, false)
@@ -117,7 +117,7 @@ func (w *world) announceAsDeposed(leader string, seats []string) {
 // announce sends a view. A seat is "-" if empty, and "c1@10" if c1 counts after
 // round 10. It is held by the first incarnation, or by the second if it is "c1+".
 func (w *world) announce(epoch uint64, seats []string) {
-	w.view = &wire.View{Term: w.view.Term, Leader: w.view.Leader, Epoch: epoch, BindsTerms: w.view.BindsTerms}
+	w.view = &wire.View{Term: w.view.Term, Leader: w.view.Leader, Epoch: epoch}
 	for _, name := range seats {
 		seat := new(wire.Seat)
 		if id, after, _ := strings.Cut(name, "@"); id != "-" {

@@ -1,7 +1,9 @@
 package wal
 
 import (
+	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"ledgerline/internal/core/disk"
@@ -30,8 +32,7 @@ func TestAMisplacedBlockNeverPassesForAHeader(t *testing.T) {
 	log, err := Open(folder, dir, nil)
 	must(t, err)
 	defer log.Close()
-	must(t, log.Mask())
-	_, err = log.Append(make([]byte, blockBytes-headerBytes-frameBytes), bait, make([]byte, blockBytes))
+	_, err = log.Append(noise(blockBytes-int(headerBytes)-frameBytes), bait, noise(blockBytes))
 	must(t, err, log.Sync())
 	block := make([]byte, blockBytes)
 	_, readErr := log.last().file.ReadAt(block, blockBytes)
@@ -42,22 +43,30 @@ func TestAMisplacedBlockNeverPassesForAHeader(t *testing.T) {
 	}
 }
 
-func TestALogStaysMaskedAndKeepsItsPlainRecords(t *testing.T) {
-	folder := osdisk.Dir(t.TempDir())
-	want := []string{"plain", "masked", "reopened", "again"}
-	for i, text := range want {
-		log, err := Open(folder, dir, func(Location, []byte) error { return nil })
+// Release 0.7.0 wrote the folder under rules 7, in a segment of plainFormat and one of maskedFormat.
+func TestALogKeepsItsRecordsOfEarlierFormats(t *testing.T) {
+	path := t.TempDir()
+	must(t, os.CopyFS(path, os.DirFS("testdata/release-0.7.0")))
+	folder := osdisk.Dir(path)
+	want := []string{strings.Repeat("plain", 20), strings.Repeat("masked", 20)}
+	for _, text := range []string{"packed", "reopened"} {
+		var places []Location
+		log, err := Open(folder, dir, func(at Location, _ []byte) error {
+			places = append(places, at)
+			return nil
+		})
 		must(t, err)
-		if text == "masked" {
-			must(t, log.Mask())
-		}
 		at, err := log.Append([]byte(text))
 		must(t, err, log.Sync())
-		record, err := log.Record(at)
-		must(t, err, log.Close())
-		if string(record) != text || (log.last().mask != nil) != (i > 0) {
-			t.Errorf("%q was read back as %q, in format %d", text, record, log.last().format())
+		want = append(want, text)
+		for i, at := range append(places, at) {
+			record, err := log.Record(at)
+			must(t, err)
+			if format := log.segments[i].format(); string(record) != want[i] || format != min(plainFormat+byte(i), Format) {
+				t.Errorf("%q was read back as %q, in format %d", want[i], record, format)
+			}
 		}
+		must(t, log.Close())
 	}
 	if got := textsIn(t, folder); !slices.Equal(got, want) {
 		t.Errorf("the log has %q; want %q", got, want)

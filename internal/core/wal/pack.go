@@ -6,7 +6,6 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"ledgerline/internal/core/node"
-	"ledgerline/meta"
 )
 
 // In a packed segment, a record's last byte says how the rest is stored. See journal/smaller-logs.md.
@@ -21,14 +20,6 @@ const (
 	// mostGain bounds the memory that a warden spends on reading a liar's log.
 	mostGain = 16
 )
-
-// Follow tells the log of rules that have been committed. From rules 8 on its records are compressed and masked, after a restart too.
-func (l *Log) Follow(rules meta.Rules) error {
-	if rules < meta.Rules8 {
-		return nil
-	}
-	return l.advance(Format)
-}
 
 // pack changes the record that ends the buffer to its stored form.
 func (l *Log) pack(start int) {

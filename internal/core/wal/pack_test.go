@@ -12,35 +12,35 @@ import (
 
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/lab/simdisk"
-	"ledgerline/meta"
 )
 
-func TestALogIsPackedFromRules8OnAndReadsBackWhole(t *testing.T) {
+// noise returns bytes that cannot be compressed. Each length has others.
+func noise(length int) []byte {
+	data := make([]byte, length)
+	_, _ = rand.NewChaCha8([32]byte{byte(length), byte(length >> 8)}).Read(data)
+	return data
+}
+
+func TestALogIsPackedAndReadsBackWhole(t *testing.T) {
 	var paths []byte
 	for i := range 1000 {
 		paths = fmt.Appendf(paths, "/collection/box/folder/%x", i*i)
 	}
-	noise := make([]byte, 5000)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
 	folder := simdisk.New(1 << 20)
 	var want [][]byte
-	for life, rules := range []meta.Rules{meta.Rules7, meta.Rules8, meta.Rules7} {
+	for life := range 2 {
 		log, err := Open(folder, dir, nil)
 		must(t, err)
-		must(t, log.Follow(rules))
-		for _, record := range [][]byte{paths, noise, {inS2}, make([]byte, 100_000)} {
+		for _, record := range [][]byte{paths, noise(5000), {inS2}, make([]byte, 100_000)} {
 			at, err := log.Append(record)
 			must(t, err, log.Sync())
 			found, err := log.Record(at)
 			must(t, err)
-			shrinks := life > 0 && bytes.Equal(record, paths)
+			shrinks := bytes.Equal(record, paths)
 			if !bytes.Equal(found, record) || at.Size() != len(record) || at.size > len(record)+1 || shrinks != (at.size < len(record)/2) {
 				t.Errorf("in life %d, %d bytes were stored as %d, and read back as %d", life, len(record), at.size, len(found))
 			}
 			want = append(want, record)
-		}
-		if (log.last().format() == Format) != (life > 0) {
-			t.Errorf("life %d has format %d", life, log.last().format())
 		}
 		must(t, log.Close())
 	}

@@ -21,14 +21,12 @@ import (
 // torn file, and overwritten.
 const Format = 4
 
-// maskedFormat does not compress its records. It is written from Mask until rules 8.
-const maskedFormat = 3
-
-// plainFormat does not mask them either. It is written until either.
-const plainFormat = 2
-
-// crcFormat checked its records with a salted CRC. It is still read.
-const crcFormat = 1
+// The earlier formats are only read.
+const (
+	maskedFormat = 3 // does not compress its records
+	plainFormat  = 2 // does not mask them either
+	crcFormat    = 1 // checks them with a salted CRC
+)
 
 // A segment is a header and then records, each framed by its length and checksum.
 const (

@@ -75,8 +75,6 @@ type Log struct {
 	// checked is the index of the segment that checkNames last looked at.
 	checked int
 	syncs   int
-	// format is the earliest that a new segment may have.
-	format byte
 	// packed is room to compress a record in.
 	packed []byte
 	// failure is that of a write or a sync. No later sync would make up for it.
@@ -92,7 +90,7 @@ func Open(fs disk.FS, dir string, visit func(Location, []byte) error) (*Log, err
 // OpenRecent is Open for a log that may be too long to read at once. It visits
 // only the records of so many of the newest segments, and leaves the rest to ReadOlder.
 func OpenRecent(fs disk.FS, dir string, segments int, visit func(Location, []byte) error) (*Log, error) {
-	l := &Log{fs: fs, dir: dir, format: plainFormat}
+	l := &Log{fs: fs, dir: dir}
 	tail, err := l.load(segments, visit)
 	if err == nil {
 		err = l.releaseTail()
@@ -135,9 +133,7 @@ func (l *Log) Append(parts ...[]byte) (Location, error) {
 		l.buffer = append(l.buffer, part...)
 	}
 	length := len(l.buffer) - start - frameBytes
-	if s.isPacked {
-		l.pack(start + frameBytes)
-	}
+	l.pack(start + frameBytes)
 	record := l.buffer[start+frameBytes:]
 	s.applyMask(s.size, record)
 	binary.BigEndian.PutUint32(l.buffer[start:], uint32(len(record)))
@@ -290,7 +286,6 @@ func (l *Log) startSegment() error {
 			return err
 		}
 		next.number, next.previousSize = l.last().number+1, l.last().size
-		l.format = max(l.format, l.last().format())
 	}
 	if next.number == 0 {
 		return errors.New("the segments' numbers have run out")
@@ -302,7 +297,7 @@ func (l *Log) startSegment() error {
 	if s.filled, err = s.file.Size(); err != nil {
 		return errors.Join(err, s.file.Close())
 	}
-	s.header, s.size = next.inFormat(l.format), headerBytes
+	s.header, s.size = next.inFormat(Format), headerBytes
 	l.segments = append(l.segments, s)
 	l.buffer = s.header.append(l.buffer)
 	l.hold()

@@ -15,7 +15,6 @@ import (
 	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/lab/simdisk"
-	"ledgerline/meta"
 )
 
 const (
@@ -28,11 +27,14 @@ var errCrashed = errors.New("crashed")
 
 // numbered is record n. All are one size, so that the frames in a reused file
 // line up with the old ones, which is when those could pass for new.
-func numbered(n int) []byte { return fmt.Appendf(nil, "%-80d", n) }
+func numbered(n int) []byte { return fmt.Appendf(nil, "%-7d %s", n, noise(71)) }
+
+// padded is another record n, which is stored compressed.
+func padded(n int) []byte { return fmt.Appendf(nil, "%-80d", n) }
 
 func number(t *testing.T, record []byte) (n int) {
 	t.Helper()
-	if fmt.Sscan(string(record), &n); !bytes.Equal(record, numbered(n)) {
+	if fmt.Sscan(string(record), &n); !bytes.Equal(record, numbered(n)) && !bytes.Equal(record, padded(n)) {
 		t.Fatalf("read a record that was never written: %q", record)
 	}
 	return n
@@ -44,7 +46,7 @@ type user struct {
 	disk *simdisk.Disk
 	log  *Log
 	last int
-	// From the record packsFrom on, unless that is 0, the log is packed.
+	// From the record packsFrom on, unless that is 0, the records are padded.
 	packsFrom int
 	// held are the records in the log as far as it knows, of which the first
 	// trimmed may be gone and the first synced must not be lost.
@@ -84,13 +86,11 @@ func (u *user) open() (err error) {
 
 func (u *user) append(count int) error {
 	for range count {
-		if u.packsFrom != 0 && u.last >= u.packsFrom {
-			if err := u.log.Follow(meta.Rules8); err != nil {
-				return err
-			}
-		}
 		u.last++
 		record := numbered(u.last)
+		if u.packsFrom != 0 && u.last > u.packsFrom {
+			record = padded(u.last)
+		}
 		at, err := u.log.Append(record[:5], record[5:])
 		if err != nil {
 			return err

@@ -2318,8 +2318,6 @@ type Round struct {
 	PlacedReads uint64 `protobuf:"varint,840,opt,name=placed_reads,json=placedReads,proto3" json:"placed_reads,omitempty"`
 	// The version of the rules that govern it. It never falls. Read it with wire.RulesOf.
 	Rules uint32 `protobuf:"varint,80,opt,name=rules,proto3" json:"rules,omitempty"`
-	// It ends State.migrating. Only older releases set it, or unmigrated.
-	Migrated bool `protobuf:"varint,82,opt,name=migrated,proto3" json:"migrated,omitempty"`
 	// How far its lease time is ahead of the time by which timers may be decided. See package clock.
 	UnprovenMs uint32 `protobuf:"varint,170,opt,name=unproven_ms,json=unprovenMs,proto3" json:"unproven_ms,omitempty"`
 	// Only in the first round after a recovery or an admission: its time, in milliseconds since 1970. The base leaps to
@@ -2329,8 +2327,6 @@ type Round struct {
 	LeapFounds bool `protobuf:"varint,335,opt,name=leap_founds,json=leapFounds,proto3" json:"leap_founds,omitempty"`
 	// The leap follows a recovery that showed no loss, and no earlier loss is still to be mended.
 	LeapIsLossless bool `protobuf:"varint,471,opt,name=leap_is_lossless,json=leapIsLossless,proto3" json:"leap_is_lossless,omitempty"`
-	// It begins State.migrating, in a cell whose seeds may be of rules 5.
-	Unmigrated bool `protobuf:"varint,336,opt,name=unmigrated,proto3" json:"unmigrated,omitempty"`
 	// How many of the cluster's cells a gateway must tell its clients of, to be served. It never falls.
 	Cells uint32 `protobuf:"varint,480,opt,name=cells,proto3" json:"cells,omitempty"`
 	// It replaces State.layout.
@@ -2446,13 +2442,6 @@ func (x *Round) GetRules() uint32 {
 	return 0
 }
 
-func (x *Round) GetMigrated() bool {
-	if x != nil {
-		return x.Migrated
-	}
-	return false
-}
-
 func (x *Round) GetUnprovenMs() uint32 {
 	if x != nil {
 		return x.UnprovenMs
@@ -2477,13 +2466,6 @@ func (x *Round) GetLeapFounds() bool {
 func (x *Round) GetLeapIsLossless() bool {
 	if x != nil {
 		return x.LeapIsLossless
-	}
-	return false
-}
-
-func (x *Round) GetUnmigrated() bool {
-	if x != nil {
-		return x.Unmigrated
 	}
 	return false
 }
@@ -4230,8 +4212,6 @@ type State struct {
 	Membership *Membership `protobuf:"bytes,60,opt,name=membership,proto3" json:"membership,omitempty"`
 	// Those of the last round.
 	Rules uint32 `protobuf:"varint,80,opt,name=rules,proto3" json:"rules,omitempty"`
-	// The cell has switched from rules 5, and its older locks and quotas are yet to be mended (spec/SPEC.md §19).
-	Migrating bool `protobuf:"varint,82,opt,name=migrating,proto3" json:"migrating,omitempty"`
 	// When an operator last made this log anew from the executors' folders, in
 	// milliseconds since 1970, or 0. It only rises.
 	RecoveredAt uint64 `protobuf:"varint,90,opt,name=recovered_at,json=recoveredAt,proto3" json:"recovered_at,omitempty"`
@@ -4434,13 +4414,6 @@ func (x *State) GetRules() uint32 {
 		return x.Rules
 	}
 	return 0
-}
-
-func (x *State) GetMigrating() bool {
-	if x != nil {
-		return x.Migrating
-	}
-	return false
 }
 
 func (x *State) GetRecoveredAt() uint64 {
@@ -6176,7 +6149,7 @@ type CheckpointRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	Offset uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
-	// Unless 0, it asks for a smaller part than the usual one. Release 0.6.0 sends the usual one all the same.
+	// Unless 0, it asks for a smaller part than the usual one.
 	LimitBytes    uint32 `protobuf:"varint,3,opt,name=limit_bytes,json=limitBytes,proto3" json:"limit_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -7523,8 +7496,8 @@ type DisposalReport struct {
 	LayoutSerial uint64      `protobuf:"varint,911,opt,name=layout_serial,json=layoutSerial,proto3" json:"layout_serial,omitempty"`
 	Layout       *CellLayout `protobuf:"bytes,912,opt,name=layout,proto3" json:"layout,omitempty"`
 	Silences     []*Silence  `protobuf:"bytes,913,rep,name=silences,proto3" json:"silences,omitempty"`
-	// The monitor's log has rounds, and needs no rules older than meta.OldestRules. One of 0.6.0 does not say.
-	BroughtForward bool `protobuf:"varint,914,opt,name=brought_forward,json=broughtForward,proto3" json:"brought_forward,omitempty"`
+	// Unless 0, the monitor's log has rounds, and needs no rules older than these. To 0.7.0 it is a bool, and means rules 7.
+	ForwardTo uint32 `protobuf:"varint,914,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
 	// Sent with the proofs: the executors that have outvoted another since they were last audited, and
 	// those whose kept store has no dissent, and so waits for nothing but that audit.
 	Suspects   []string `protobuf:"bytes,1740,rep,name=suspects,proto3" json:"suspects,omitempty"`
@@ -7621,11 +7594,11 @@ func (x *DisposalReport) GetSilences() []*Silence {
 	return nil
 }
 
-func (x *DisposalReport) GetBroughtForward() bool {
+func (x *DisposalReport) GetForwardTo() uint32 {
 	if x != nil {
-		return x.BroughtForward
+		return x.ForwardTo
 	}
-	return false
+	return 0
 }
 
 func (x *DisposalReport) GetSuspects() []string {
@@ -7801,7 +7774,7 @@ type Process struct {
 	Release string `protobuf:"bytes,80,opt,name=release,proto3" json:"release,omitempty"`
 	// The newest rules that both its running program, if any, and its installed one have. 0 is none.
 	NewestRules uint32 `protobuf:"varint,81,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"`
-	// The newest wal.Format that its warden reads, or 0 from a warden of 0.6.0.
+	// The newest wal.Format that its warden reads. An executor of 0.7.0 packs its kept checkpoints only if that is 4.
 	LogFormat uint32 `protobuf:"varint,83,opt,name=log_format,json=logFormat,proto3" json:"log_format,omitempty"`
 	// Why its installed program cannot be started, although nothing is damaged.
 	Unfit string `protobuf:"bytes,82,opt,name=unfit,proto3" json:"unfit,omitempty"`
@@ -8098,7 +8071,7 @@ type View struct {
 	Unchecked []*Unchecked `protobuf:"bytes,703,rep,name=unchecked,proto3" json:"unchecked,omitempty"`
 	// The id of the last round's era.
 	Era uint64 `protobuf:"fixed64,540,opt,name=era,proto3" json:"era,omitempty"`
-	// Always set. Without it, a gateway of 0.6.0 takes the leader for one that heeds no Submission.term.
+	// Always set. Without it, a gateway of 0.7.0 takes the leader for one that heeds no Submission.term.
 	BindsTerms bool `protobuf:"varint,820,opt,name=binds_terms,json=bindsTerms,proto3" json:"binds_terms,omitempty"`
 	// Set for a second after a busy cell has lost a holder. Work that can wait leaves the machines to its successor.
 	SuccessorFirst bool `protobuf:"varint,862,opt,name=successor_first,json=successorFirst,proto3" json:"successor_first,omitempty"`
@@ -9345,7 +9318,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\n" +
 	"OVERLOADED\x10\x01\x12\x0f\n" +
 	"\vNO_MAJORITY\x10\x02\x12\x0f\n" +
-	"\vREVOCATIONS\x10\a\"\x94\x05\n" +
+	"\vREVOCATIONS\x10\a\"\xe5\x04\n" +
 	"\x05Round\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12\x1d\n" +
 	"\n" +
@@ -9358,19 +9331,15 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\acontrol\x18\b \x01(\v2\x18.ledgerline.wire.ControlR\acontrol\x12\x16\n" +
 	"\x06voided\x18\t \x01(\x04R\x06voided\x12\"\n" +
 	"\fplaced_reads\x18\xc8\x06 \x01(\x04R\vplacedReads\x12\x14\n" +
-	"\x05rules\x18P \x01(\rR\x05rules\x12\x1a\n" +
-	"\bmigrated\x18R \x01(\bR\bmigrated\x12 \n" +
+	"\x05rules\x18P \x01(\rR\x05rules\x12 \n" +
 	"\vunproven_ms\x18\xaa\x01 \x01(\rR\n" +
 	"unprovenMs\x12\x18\n" +
 	"\aleap_at\x18\xca\x02 \x01(\x03R\x06leapAt\x12 \n" +
 	"\vleap_founds\x18\xcf\x02 \x01(\bR\n" +
 	"leapFounds\x12)\n" +
-	"\x10leap_is_lossless\x18\xd7\x03 \x01(\bR\x0eleapIsLossless\x12\x1f\n" +
-	"\n" +
-	"unmigrated\x18\xd0\x02 \x01(\bR\n" +
-	"unmigrated\x12\x15\n" +
+	"\x10leap_is_lossless\x18\xd7\x03 \x01(\bR\x0eleapIsLossless\x12\x15\n" +
 	"\x05cells\x18\xe0\x03 \x01(\rR\x05cells\x124\n" +
-	"\x06layout\x18\x8e\a \x01(\v2\x1b.ledgerline.wire.CellLayoutR\x06layoutJ\x06\b\xcb\x02\x10\xcc\x02J\x06\b\xe7\x01\x10\xe8\x01\"\x81\x03\n" +
+	"\x06layout\x18\x8e\a \x01(\v2\x1b.ledgerline.wire.CellLayoutR\x06layoutJ\x04\bR\x10SJ\x06\b\xcb\x02\x10\xcc\x02J\x06\b\xd0\x02\x10\xd1\x02J\x06\b\xe7\x01\x10\xe8\x01\"\x81\x03\n" +
 	"\n" +
 	"CellLayout\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x16\n" +
@@ -9575,7 +9544,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\vRestoration\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1f\n" +
 	"\vrestored_ms\x18\x02 \x01(\rR\n" +
-	"restoredMs\"\xb4\v\n" +
+	"restoredMs\"\x9c\v\n" +
 	"\x05State\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1b\n" +
@@ -9601,8 +9570,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18< \x01(\v2\x1b.ledgerline.wire.MembershipR\n" +
 	"membership\x12\x14\n" +
-	"\x05rules\x18P \x01(\rR\x05rules\x12\x1c\n" +
-	"\tmigrating\x18R \x01(\bR\tmigrating\x12!\n" +
+	"\x05rules\x18P \x01(\rR\x05rules\x12!\n" +
 	"\frecovered_at\x18Z \x01(\x04R\vrecoveredAt\x12+\n" +
 	"\x11recovered_through\x18[ \x01(\x04R\x10recoveredThrough\x12\x1a\n" +
 	"\bbegan_at\x18\xa5\r \x01(\x04R\abeganAt\x12\x1e\n" +
@@ -9622,7 +9590,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\bdissents\x18\xbd\x05 \x03(\v2\x18.ledgerline.wire.DissentR\bdissents\x129\n" +
 	"\tunchecked\x18\xbf\x05 \x03(\v2\x1a.ledgerline.wire.UncheckedR\tunchecked\x12\x1c\n" +
 	"\trotate_at\x18\xc6\x05 \x01(\x03R\brotateAt\x124\n" +
-	"\x06layout\x18\x8e\a \x01(\v2\x1b.ledgerline.wire.CellLayoutR\x06layoutJ\x06\b\xe7\x01\x10\xe8\x01\"U\n" +
+	"\x06layout\x18\x8e\a \x01(\v2\x1b.ledgerline.wire.CellLayoutR\x06layoutJ\x04\bR\x10SJ\x06\b\xe7\x01\x10\xe8\x01\"U\n" +
 	"\x03Era\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
@@ -9880,7 +9848,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\tprocesses\x18\x01 \x03(\v2\x18.ledgerline.wire.ProcessR\tprocesses\x12\x19\n" +
 	"\basked_at\x18F \x01(\x03R\aaskedAt\x12*\n" +
 	"\x10layout_signature\x18\x8e\a \x01(\fR\x0flayoutSignature\x124\n" +
-	"\x06offers\x18\x8f\a \x03(\v2\x1b.ledgerline.wire.CellLayoutR\x06offers\"\xab\x04\n" +
+	"\x06offers\x18\x8f\a \x03(\v2\x1b.ledgerline.wire.CellLayoutR\x06offers\"\xa1\x04\n" +
 	"\x0eDisposalReport\x12\x19\n" +
 	"\basked_at\x18\x01 \x01(\x03R\aaskedAt\x12:\n" +
 	"\n" +
@@ -9891,8 +9859,9 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\rkeeps_layouts\x18\x8e\a \x01(\bR\fkeepsLayouts\x12$\n" +
 	"\rlayout_serial\x18\x8f\a \x01(\x04R\flayoutSerial\x124\n" +
 	"\x06layout\x18\x90\a \x01(\v2\x1b.ledgerline.wire.CellLayoutR\x06layout\x125\n" +
-	"\bsilences\x18\x91\a \x03(\v2\x18.ledgerline.wire.SilenceR\bsilences\x12(\n" +
-	"\x0fbrought_forward\x18\x92\a \x01(\bR\x0ebroughtForward\x12\x1b\n" +
+	"\bsilences\x18\x91\a \x03(\v2\x18.ledgerline.wire.SilenceR\bsilences\x12\x1e\n" +
+	"\n" +
+	"forward_to\x18\x92\a \x01(\rR\tforwardTo\x12\x1b\n" +
 	"\bsuspects\x18\xcc\r \x03(\tR\bsuspects\x12\x1f\n" +
 	"\n" +
 	"undisputed\x18\xcd\r \x03(\tR\n" +

@@ -3,13 +3,10 @@ package gateway
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"ledgerline/api"
-	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/voter"
-	"ledgerline/internal/core/wire"
 	"ledgerline/meta"
 )
 
@@ -42,35 +39,22 @@ func (who *identity) WithLocalCursors(r voter.Request) voter.Request {
 		return r
 	}
 	request := who.conn.RequestIn(r)
-	inCell := meta.CursorInCell
-	if meta.IsNearCursor(request.Cursor) && g.someReadOnlyNearCursors() {
-		inCell = meta.NearCursor
-	}
 	if g.mayMistakeCursor(request) {
 		request.Cursor = meta.NoCursor // the cell is still asked, since the path may lead on to another
 	} else {
 		request.Cursor = meta.LocalCursor(g.cellIndex, request.Cursor)
 	}
 	r.Call = who.conn.CallFor(request, nil).Call
-	r.To = cursorsInCell{func(cursor uint64) uint64 { return inCell(g.cellIndex, cursor) }, r.To}
+	r.To = cursorsInCell{g.cellIndex, r.To}
 	return r
 }
 
 type cursorsInCell struct {
-	convert func(cursor uint64) uint64
-	to      voter.Recipient
+	cell int
+	to   voter.Recipient
 }
 
 // Deliver implements voter.Recipient.
 func (c cursorsInCell) Deliver(tag uint64, reply []byte) {
-	c.to.Deliver(tag, meta.WithCursors(reply, c.convert))
-}
-
-// someReadOnlyNearCursors reports whether the cell still has a gateway of release 0.6.0, to which a reader may move. It is for the actor.
-func (g *gateway) someReadOnlyNearCursors() bool {
-	view, _, _ := g.View()
-	return slices.ContainsFunc(view.GetMembers(), func(m *wire.Member) bool {
-		newest := meta.Rules(m.Process.GetNewestRules())
-		return kindOf(m) == node.Gateway && newest == meta.Rules7 && newest < meta.NewestRules
-	})
+	c.to.Deliver(tag, meta.WithCursors(reply, func(cursor uint64) uint64 { return meta.CursorInCell(c.cell, cursor) }))
 }

@@ -30,7 +30,7 @@ type receipt struct {
 var refusedReceipt = &receipt{frame: api.AppendBare(nil, api.KindReceipt, nil)}
 
 // errNoReceipt is for a bare pipeline whose client would not notice a rollback, nor a store that has been replaced.
-var errNoReceipt = fmt.Errorf("%w: this client offers no receipt, so it is too old: use release 0.6.0 or later, or offer %s after the protocol's name",
+var errNoReceipt = fmt.Errorf("%w: this client offers no receipt, so it is too old: use release 0.7.0 or later, or offer %s after the protocol's name",
 	meta.Invalid, api.Receipt{})
 
 // standing is what a gateway can tell of a receipt.

@@ -15,9 +15,6 @@ import (
 
 var defaultModes = map[meta.Op]uint32{meta.OpCreate: 0o644, meta.OpMknod: 0o644, meta.OpMkdir: 0o755}
 
-// refusedByRules7 has no effect on a write. It goes with the flags that rules 7 would at times ignore, leaving a deposit unguarded.
-const refusedByRules7 = meta.NoLocator
-
 // A field of a given name means the same in every typed request. These are the
 // ones that stand for a bit.
 var (
@@ -26,7 +23,7 @@ var (
 		"override": meta.Override, "as_default": meta.Default, "created": meta.Created, "with_xattrs": meta.WithXattrs,
 		"stepwise": meta.Stepwise, "whole": meta.Whole, "resume": meta.Resume, "hold": meta.AndHold,
 		"no_symlinks": meta.NoSymlinks, "no_locator": meta.NoLocator, "with_history": meta.WithHistory,
-		"abandon": meta.Abandon | refusedByRules7, "if_closed": meta.IfClosed | refusedByRules7,
+		"abandon": meta.Abandon, "if_closed": meta.IfClosed,
 	}
 	accessFields = map[protoreflect.Name]meta.Access{"read": meta.Read, "write": meta.Write}
 	setFields    = map[protoreflect.Name]meta.Set{

@@ -2,9 +2,7 @@ package gateway_test
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -93,23 +91,5 @@ func TestTypedCallsOfAWalk(t *testing.T) {
 	opened := must(m.Usage(ctx, usage)).History
 	if closed == nil || closed.Opened != nil || opened.GetOpened() == nil {
 		t.Errorf("the history was %v, then %v", closed, opened)
-	}
-}
-
-func TestRules7RefuseATypedGuardRatherThanIgnoreIt(t *testing.T) {
-	cell := gatewaytest.StartUnder(t, 1, meta.Rules7)
-	awaitRules(t, cell, meta.Rules7)
-	ctx, m := t.Context(), api.NewMetadataClient(dial(t, cell, gatewaytest.Admin))
-	s := must(m.OpenSession(ctx, &api.OpenSessionRequest{TtlMs: 600_000})).Session
-	for _, err := range []error{
-		errorOf(m.Create(ctx, &api.CreateRequest{Path: "/f", Abandon: true})),
-		errorOf(m.Open(ctx, &api.OpenRequest{Read: true, IfClosed: true, Session: s, RequestId: 1})),
-		errorOf(m.Stat(ctx, &api.PathRequest{NoSymlinks: true})),
-		errorOf(m.Arrivals(ctx, new(api.ArrivalsRequest))),
-	} {
-		expect(t, err, meta.Invalid)
-		if !strings.Contains(fmt.Sprint(err), "needs rules 8") {
-			t.Errorf("%v does not name the cause", err)
-		}
 	}
 }

@@ -4,18 +4,10 @@ import (
 	"sync"
 	"testing"
 
-	"google.golang.org/protobuf/types/known/emptypb"
-
 	"ledgerline/api"
 	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/meta"
 )
-
-// awaitRules waits until the gateway has heard that the cell follows some rules.
-func awaitRules(t *testing.T, cell *gatewaytest.Cell, rules meta.Rules) {
-	c := api.NewCellClient(dial(t, cell, gatewaytest.Admin))
-	gatewaytest.Eventually(t, "a view", func() bool { return must(c.Status(t.Context(), new(emptypb.Empty))).Rules == uint32(rules) })
-}
 
 func TestIDsThatRiseByOneDoNotStopAUsersWrites(t *testing.T) {
 	ctx, m := t.Context(), api.NewMetadataClient(dial(t, gatewaytest.Start(t, 1), gatewaytest.User))
@@ -36,8 +28,8 @@ func TestIDsThatRiseByOneDoNotStopAUsersWrites(t *testing.T) {
 	writers.Wait()
 }
 
-func TestUnansweredIsDroppedUntilTheSwitchAndThenFreesReplies(t *testing.T) {
-	cell := gatewaytest.StartUnder(t, 1, meta.Rules7)
+func TestUnansweredFreesReplies(t *testing.T) {
+	cell := gatewaytest.StartUnder(t, 1, meta.OldestRules)
 	ctx, m := t.Context(), api.NewMetadataClient(dial(t, cell, gatewaytest.User))
 	s := must(m.OpenSession(ctx, &api.OpenSessionRequest{TtlMs: 600_000})).Session
 	pipeline := must(m.Pipeline(ctx))
@@ -53,13 +45,8 @@ func TestUnansweredIsDroppedUntilTheSwitchAndThenFreesReplies(t *testing.T) {
 		}
 	}
 	must(0, write(1, 1))
-	must(0, write(2, 2))
-	writeInPipeline(3)
+	must(0, write(2, 1))
 	must(0, write(1, 1))
-	expect(t, write(4, 5), meta.Invalid)
-
-	cell.Follow(meta.Rules8)
-	awaitRules(t, cell, meta.Rules8)
 	must(0, write(4, 2))
 	expect(t, write(1, 1), meta.StaleRequest)
 	must(0, write(2, 2))
@@ -68,15 +55,4 @@ func TestUnansweredIsDroppedUntilTheSwitchAndThenFreesReplies(t *testing.T) {
 	expect(t, write(6, 7), meta.Invalid)
 	must(m.Stat(ctx, &api.PathRequest{Session: s, RequestId: 6, Unanswered: 6}))
 	must(m.Mkdir(ctx, &api.MkdirRequest{Path: "d", RequestId: 6, Unanswered: 6}))
-}
-
-func TestUnansweredHoldsAtAGatewayThatHasNotHeardOfTheSwitch(t *testing.T) {
-	cell := gatewaytest.StartUnder(t, 1, meta.Rules7)
-	ctx, m := t.Context(), api.NewMetadataClient(dial(t, cell, gatewaytest.User))
-	s := must(m.OpenSession(ctx, &api.OpenSessionRequest{TtlMs: 600_000})).Session
-	awaitRules(t, cell, meta.Rules7)
-	cell.Gateways[0].Deaf.Store(true)
-	cell.Follow(meta.Rules8)
-	must(m.Nonce(ctx, &api.NonceRequest{Session: s, RequestId: 2, Unanswered: 2}))
-	expect(t, errorOf(m.Nonce(ctx, &api.NonceRequest{Session: s, RequestId: 1, Unanswered: 1})), meta.StaleRequest)
 }

@@ -25,7 +25,6 @@ type protocol struct {
 // protocols are those of the releases whose rules this one has, oldest first and without a gap. Each release
 // has a version of its own, even if its frames are the last one's, so that links can tell releases apart.
 var protocols = []protocol{
-	{version: 4, appendFrame: appendFrame, decode: decode}, // 0.6.0
 	{version: 5, appendFrame: appendFrame, decode: decode}, // 0.7.0
 	{version: 6, appendFrame: appendFrame, decode: decode}, // 0.8.0
 }

@@ -50,8 +50,6 @@ type Answer struct {
 	InUse  string
 	Series pki.Series
 	Cells  map[string]warden.CellState
-	// TellsOfImport is always set. Without it, the deploy of 0.6.0 adds no cell to an imported cluster.
-	TellsOfImport bool
 	// NewestRules are those of the warden's release. One of 0.7.0 does not say.
 	NewestRules meta.Rules
 }
@@ -165,7 +163,7 @@ func (s *server) answer(request *Request) *Answer {
 	}
 	s.folder.Lock()
 	defer s.folder.Unlock()
-	answer := &Answer{TellsOfImport: true, NewestRules: meta.NewestRules}
+	answer := &Answer{NewestRules: meta.NewestRules}
 	present := s.orders.Load()
 	if request.Delivery != nil {
 		err := request.Delivery.accept(present, s.warden)

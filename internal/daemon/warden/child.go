@@ -19,6 +19,7 @@ import (
 	"ledgerline/internal/daemon/confine"
 	"ledgerline/internal/daemon/highwater"
 	"ledgerline/internal/daemon/process"
+	"ledgerline/meta"
 )
 
 // child is one instance's process.
@@ -46,7 +47,7 @@ func (sv *supervisor) spawn(ctx context.Context, cfg *config, p program, previou
 	switch sv.node.Kind {
 	case node.Monitor:
 		first.Cell.Founded = sv.group.founding.past()
-		first.Cell.BroughtForward = sv.group.broughtForward.Load()
+		first.Cell.ForwardTo = meta.Rules(sv.group.forwardTo.Load())
 		first.Cell.NotesFounding = sv.group.founding.dir != ""
 		sv.update(func(s *state) { s.lacksPermit = first.Cell.Founded })
 		recoveredAt, err := LastRecovery(sv.group.founding.dir, cfg.cell.Name)

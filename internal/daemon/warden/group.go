@@ -86,8 +86,8 @@ type cellGroup struct {
 	shownView atomic.Pointer[dated[wire.View]]
 	proposed  atomic.Pointer[dated[wire.CellLayout]]
 
-	// broughtForward is set once a monitor has said so.
-	broughtForward atomic.Bool
+	// forwardTo is the highest wire.DisposalReport.ForwardTo that a monitor has sent.
+	forwardTo atomic.Uint32
 
 	// These belong to run.
 	// refusal says why the folders here look too old. No node is started while it is set.
@@ -290,9 +290,7 @@ func (g *cellGroup) Link(peer *node.Peer, up bool) {
 // Receive implements link.Receiver. A view is one node's word, so it carries no directive for a warden.
 func (g *cellGroup) Receive(from *node.Peer, m *wire.Message) {
 	if report := m.GetDisposalReport(); report != nil {
-		if report.BroughtForward {
-			g.broughtForward.Store(true)
-		}
+		g.forwardTo.Store(max(g.forwardTo.Load(), report.ForwardTo))
 		heeds := g.hearLife(report)
 		if !heeds {
 			return

@@ -99,7 +99,7 @@ func (g *cellGroup) awaitBroughtForward(ctx context.Context) error {
 	switch {
 	case g.refusal == nil:
 		return nil
-	case g.broughtForward.Load():
+	case meta.Rules(g.forwardTo.Load()) >= meta.OldestRules:
 		g.log.Warn("the folders here are from before the cell's upgrade, and will catch up")
 		g.refusal = nil
 		return g.staff(ctx)

@@ -165,7 +165,7 @@ func (p Programs) of(n cluster.Node) (string, error) {
 	return exec.LookPath(path)
 }
 
-// executorOf passes over the links with former names, which only a warden of 0.6.0 needs.
+// executorOf takes a variant by its former name too, which an older layout has.
 func (p Programs) executorOf(variant string) string {
 	return filepath.Join(p.ExecutorDir, "ledgerline-executor-"+quorum.CurrentName(variant))
 }

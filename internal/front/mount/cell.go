@@ -135,7 +135,7 @@ func (c *cell) liveSession(slot *sessionSlot, ttl time.Duration) (*client.Sessio
 	if err != nil {
 		return nil, err
 	}
-	fresh.OnLateOpen(func(op meta.Op, opened *meta.Reply) { closeLateOpen(fresh, op, opened) })
+	fresh.OnLateOpen(func(_ meta.Op, opened *meta.Reply) { closeHandle(fresh, opened.Attr.Inode, opened.Handle) })
 	session := slot.adopt(fresh)
 	if session != fresh {
 		fresh.Abandon()

@@ -88,23 +88,16 @@ func (fs *filesystem) openAlone(h *handle) error {
 
 // mayBuildOn reports whether some writers' changes may be laid over a saved version. In a vault that must be their own, or it would lock a
 // mixture of two copies. A mount whose session has ended can meet another, and so can the one that took over from it. It needs the work lock.
-func (fs *filesystem) mayBuildOn(n *node, version meta.Attr, writers ...*handle) (bool, error) {
+func (fs *filesystem) mayBuildOn(n *node, version meta.Attr, writers ...*handle) bool {
 	isOwn := slices.ContainsFunc(writers, func(h *handle) bool { return h.progress.hasSaved(version) })
-	if isOwn || !fs.isDeposit(n) {
-		return true, nil
-	}
-	return fs.followsRules7(n)
+	return isOwn || !fs.isDeposit(n)
 }
 
 // checkOwnDeposit comes before a writer's change, which may not be laid over what another client has saved since that writer began.
 func (fs *filesystem) checkOwnDeposit(h *handle) error {
 	n := h.node
-	if n.deposit.replacedAt < h.progress.beganAt || slices.Contains(n.edits.writers, h) {
+	if n.deposit.replacedAt < h.progress.beganAt || slices.Contains(n.edits.writers, h) || fs.mayBuildOn(n, n.baseAttr()) {
 		return nil
-	}
-	mayBuild, err := fs.mayBuildOn(n, n.baseAttr())
-	if err != nil || mayBuild {
-		return err
 	}
 	return fs.reportLoss(n, contents.ErrConflict)
 }
@@ -137,7 +130,6 @@ func (fs *filesystem) closeDeposit(h *handle) bool {
 	n := h.node
 	n.work.Lock()
 	err := fs.concludeDeposit(h)
-	mustNotLapse := h.mayLoseBlank() && !h.mayHaveLapsed()
 	n.work.Unlock()
 	if isUnanswered(err) {
 		return false
@@ -146,5 +138,5 @@ func (fs *filesystem) closeDeposit(h *handle) bool {
 		err = tryToClose(h.session, n.inode, h.id)
 		_ = fs.refresh(n) // at worst the ctime advances
 	})
-	return !isUnanswered(err) && !(mustNotLapse && h.mayBeLost())
+	return !isUnanswered(err)
 }

@@ -378,7 +378,7 @@ func (fs *filesystem) sendOpen(h *handle, session *client.Session, request meta.
 	request.Op = meta.OpOpen
 	reply, err := fs.reach(h.node, h.place, request, fs.cell.senderIn(session))
 	if errors.Is(err, meta.OutcomeUnknown) {
-		return nil, meta.NoMajority // closeLateOpen closes a writer's handle, and a reader's ends with the session
+		return nil, meta.NoMajority // OnLateOpen closes a writer's handle, and a reader's ends with the session
 	} else if err == nil {
 		fs.observe(h.node, &reply.Attr)
 	}

@@ -51,10 +51,10 @@ func (r *rig) loseAnswer(session *client.Session, request meta.Request) {
 
 func TestAVaultLocksADepositThatIsRepeatedAfterAnUnansweredCreate(t *testing.T) {
 	t.Parallel()
-	r := newRigUnder(t, meta.Rules7) // later rules make the file as a part
+	r := newRig(t)
 	r.makeVault("v")
 	session := r.impatientSession()
-	r.loseAnswer(session, meta.Request{Op: meta.OpCreate, Flags: meta.AndOpen, Path: "v/f", Mode: 0o644, Access: meta.Write})
+	r.loseAnswer(session, meta.Request{Op: meta.OpCreate, Flags: meta.AndOpen | meta.Abandon, Path: "v/f", Mode: 0o644, Access: meta.Write})
 	gatewaytest.Eventually(t, "the file is marked as a part", func() bool {
 		return must(r.client.Do(t.Context(), &meta.Request{Op: meta.OpUsage, Path: "v/f"})).More
 	})

@@ -110,11 +110,7 @@ func (fs *filesystem) rebase(n *node) (meta.Attr, error) {
 	if n.edits.Base() == contentOf(&attr) {
 		return attr, nil
 	}
-	mayMerge, err := fs.mayBuildOn(n, attr, n.edits.writers...)
-	if err != nil {
-		return attr, err
-	}
-	if !mayMerge || n.edits.IsWhole() {
+	if !fs.mayBuildOn(n, attr, n.edits.writers...) || n.edits.IsWhole() {
 		return attr, fs.abandon(n, contents.ErrConflict)
 	}
 	newer, attr, err := fs.fetchNewer(n)

@@ -134,17 +134,10 @@ func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 	var reply *meta.Reply
 	flag := fs.flagOfSave(n, closing)
 	sent := time.Now()
-	sentFlag := flag
 	misdated := false
 	_, err = fs.store.Save(context.Background(), content, func() (_ *meta.Attr, err error) {
-		n.whileSaving(func() {
-			reply, err = fs.point(n, &attr, content, closing, flag)
-			if flag&(meta.Whole|meta.Resume) != 0 && lacksRules8(err) {
-				sentFlag = 0
-				reply, err = fs.point(n, &attr, content, closing, sentFlag)
-			}
-		})
-		n.noteSave(content, flag, sentFlag, err)
+		n.whileSaving(func() { reply, err = fs.point(n, &attr, content, closing, flag) })
+		n.noteSave(content, flag, err)
 		if err != nil {
 			return nil, err
 		}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"ledgerline/client"
-	"ledgerline/internal/front/mount/contents"
 	"ledgerline/meta"
 )
 
@@ -47,14 +46,12 @@ func (fs *filesystem) flagOfSave(n *node, closing *handle) meta.Flags {
 		return 0
 	case closing.isWhole() && !closing.progress.staysOpen:
 		return meta.Whole
-	case closing == nil && fs.mayHaveJoinedOtherMount(n):
-		return partUnderRules8
 	}
 	return meta.Abandon
 }
 
-// noteSave follows the draft's save with some flag, which ended with some error or none. Sent is 0 if rules 7 have refused that flag.
-func (n *node) noteSave(content client.Content, flag, sent meta.Flags, err error) {
+// noteSave follows the draft's save with some flag, which ended with some error or none.
+func (n *node) noteSave(content client.Content, flag meta.Flags, err error) {
 	if flag == 0 || err != nil && !errors.Is(err, meta.OutcomeUnknown) {
 		return
 	}
@@ -72,12 +69,9 @@ func (n *node) noteSave(content client.Content, flag, sent meta.Flags, err error
 		}
 		p.saved, p.savedIn = append(p.saved, content), h.id
 	}
-	switch {
-	case flag == meta.Whole:
+	if flag == meta.Whole {
 		n.deposit.noteTold(asWhole, err)
-	case sent == 0 && err == nil:
-		n.deposit.told = asWhole // but its writers may go on
-	default:
+	} else {
 		n.deposit.noteTold(asPart, err)
 	}
 }
@@ -154,9 +148,6 @@ func (fs *filesystem) concludeDeposit(h *handle) error {
 	if !h.progress.hasShare() || h.hasMadeStandIn() && h.hasClosedWell() || !fs.isDeposit(n) {
 		return nil
 	}
-	if h.mayLoseBlank() && h.mayHaveLapsed() {
-		n.deposit.told = unsure
-	}
 	switch {
 	case h.hasClosedWell() && n.deposit.told == asWhole:
 		return nil
@@ -165,7 +156,7 @@ func (fs *filesystem) concludeDeposit(h *handle) error {
 	case n.deposit.told == asPart && h.hasLapsed():
 		return nil // another mount may have finished it since, even with the same contents
 	}
-	return fs.sayPart(h) // whatever it was told, since under rules 7 the file was not made as a part, and another mount may have saved it
+	return fs.sayPart(h)
 }
 
 // sayWhole leaves the word to any other client that has saved the file since.
@@ -173,16 +164,10 @@ func (fs *filesystem) sayWhole(h *handle) error {
 	if h.node.deposit.told == asWhole {
 		return nil
 	}
-	err := fs.tell(h, asWhole, h.progress.hasSaved, func(attr meta.Attr) error {
+	err := fs.tell(h, asWhole, func(attr meta.Attr) error {
 		_, err := fs.through(h, meta.Request{Op: meta.OpSetAttr, Flags: meta.Whole, IfVersion: attr.Version, As: h.user})
-		if lacksRules8(err) {
-			return fs.saveOwnSize(h, attr)
-		}
 		return err
 	})
-	if errors.Is(err, meta.Retained) {
-		return fs.checkLockedWhole(h.node)
-	}
 	if err == nil {
 		h.progress.savedIn = h.id
 	}
@@ -190,32 +175,14 @@ func (fs *filesystem) sayWhole(h *handle) error {
 }
 
 func (fs *filesystem) sayPart(h *handle) error {
-	isOwn := func(attr meta.Attr) bool { return h.progress.hasSaved(attr) || fs.buildsOnPart(h, attr) }
-	return fs.tell(h, asPart, isOwn, func(attr meta.Attr) error {
-		request := meta.Request{Op: meta.OpSetAttr, Flags: meta.Abandon | meta.Resume, IfVersion: attr.Version, As: h.user}
-		_, err := fs.through(h, request)
-		if lacksRules8(err) {
-			request.Flags = meta.Abandon
-			_, err = fs.through(h, request)
-		}
+	return fs.tell(h, asPart, func(attr meta.Attr) error {
+		_, err := fs.through(h, meta.Request{Op: meta.OpSetAttr, Flags: meta.Abandon | meta.Resume, IfVersion: attr.Version, As: h.user})
 		return err
 	})
 }
 
-// buildsOnPart reports whether another client has only patched or extended a writer's part, while that writer had it open.
-// Rules 7 let any mount do that, and rules 8 one of release 0.6.0. Once the writer's session has ended, the other has taken over.
-func (fs *filesystem) buildsOnPart(h *handle, attr meta.Attr) bool {
-	if len(h.progress.saved) == 0 || h.hasClosedWell() || h.mayHaveLapsed() || isHidden(&attr) {
-		return false
-	}
-	own := h.progress.saved[0]
-	part := &meta.Attr{Size: own.Size, Digest: own.Digest, Locator: own.Locator}
-	history, _ := contents.HistoryOf(fs.store, &attr) // it then reaches back to nothing
-	return history.ReachesBackTo(part) && !history.Rewrites(part, &attr)
-}
-
 // tell gives a verdict on the file's present version, for as long as that has contents which the writer may judge.
-func (fs *filesystem) tell(h *handle, v verdict, isOwn func(meta.Attr) bool, send func(meta.Attr) error) error {
+func (fs *filesystem) tell(h *handle, v verdict, send func(meta.Attr) error) error {
 	n := h.node
 	var err error
 	if n.deposit.told == unsure {
@@ -229,7 +196,7 @@ func (fs *filesystem) tell(h *handle, v verdict, isOwn func(meta.Attr) bool, sen
 	}
 	for range maxCommits {
 		attr := n.stored()
-		if !isOwn(attr) {
+		if !h.progress.hasSaved(attr) {
 			return nil
 		}
 		err = send(attr)

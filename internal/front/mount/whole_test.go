@@ -207,18 +207,8 @@ func TestAStalledWriterUnlocksNoDepositThatWasRepeated(t *testing.T) {
 	})
 }
 
-func TestUnderRules7AStalledWriterUnlocksNoDepositThatAnotherMountWroteAnew(t *testing.T) {
-	r := newRigUnder(t, meta.Rules7)
-	r.makeVault("v")
-	stalled := r.depositPart(r.mount(), "v/f")
-	must(stalled.WriteString(" an"))
-	r.ok(useFile(r.mount().path("v/f"), os.O_WRONLY, writingAt("part and rest", 0)))
-	r.want(stalled.Close(), syscall.ESTALE)
-	r.awaitLock("v/f")
-}
-
 func TestADepositOutlastsTheSwitchOfRules(t *testing.T) {
-	r := newRigUnder(t, meta.Rules7)
+	r := newRigUnder(t, meta.OldestRules)
 	r.makeVault("v")
 	r.hideWriters()
 	m := r.mount()
@@ -236,7 +226,7 @@ func TestADepositOutlastsTheSwitchOfRules(t *testing.T) {
 			r.ok(begin(files["v/"+name+end]))
 		}
 	}
-	r.cell.Follow(meta.Rules8)
+	r.cell.Follow(meta.NewestRules)
 	var parts []string
 	for name := range beginnings {
 		name = "v/" + name
@@ -322,10 +312,7 @@ func TestAResumedDepositIsAPartUntilItIsClosed(t *testing.T) {
 		resume("v/synced")
 		r.kill(m)
 		r.awaitLock("v/closed")
-		r.expectUnlocked("v/written")
-		if r.isLocked("v/synced") != strings.HasSuffix(t.Name(), "7") {
-			t.Error("only under rules 7 does an fsync finish a file that another client began")
-		}
+		r.expectUnlocked("v/written", "v/synced")
 	})
 }
 

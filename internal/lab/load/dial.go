@@ -3,8 +3,6 @@ package load
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -33,7 +31,6 @@ func Dial(ctx context.Context, config *client.Config, count int, volumes ...stri
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(dialsAtOnce)
-	rules := new(oldestRules)
 	scouted := make(chan struct{})
 	for i := range conns {
 		group.Go(func() error {
@@ -46,7 +43,7 @@ func Dial(ctx context.Context, config *client.Config, count int, volumes ...stri
 			if err != nil {
 				return err
 			}
-			conns[i] = clientConn{c, rules}
+			conns[i] = clientConn{c}
 			findVolumes(ctx, c, volumes)
 			return nil
 		})
@@ -73,33 +70,14 @@ func findVolumes(ctx context.Context, c *client.Client, volumes []string) {
 	_ = group.Wait()
 }
 
-type clientConn struct {
-	*client.Client
-	rules *oldestRules
-}
-
-// oldestRules is asked for once by the connections of one Dial.
-type oldestRules struct {
-	once sync.Once
-	// takeUnanswered is false under rules 7, whose gateways may be of a release that refuses the field.
-	takeUnanswered bool
-}
-
-func (c clientConn) takesUnanswered(ctx context.Context) bool {
-	c.rules.once.Do(func() {
-		status, err := c.Status(ctx)
-		isOld := func(cell client.CellStatus) bool { return meta.Rules(cell.Rules) < meta.Rules8 }
-		c.rules.takeUnanswered = err == nil && !slices.ContainsFunc(status.Cells, isOld)
-	})
-	return c.rules.takeUnanswered
-}
+type clientConn struct{ *client.Client }
 
 func (c clientConn) OpenSession(ctx context.Context, ttl time.Duration) (Session, error) {
 	s, err := c.Client.OpenSession(ctx, ttl)
 	if err != nil {
 		return nil, err
 	}
-	if rand.N(unansweredOneIn) == 0 && c.takesUnanswered(ctx) {
+	if rand.N(unansweredOneIn) == 0 {
 		s.SendUnanswered()
 	}
 	return wholeSession{s}, nil

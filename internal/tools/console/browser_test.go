@@ -98,12 +98,12 @@ func TestThePageShowsNothingOldAsThePresent(t *testing.T) {
 func TestThePageTellsWhatIsLeftUndone(t *testing.T) {
 	t.Parallel()
 	now, upgraded := ahead(), healthy("cell-0")
-	upgraded.Rules, upgraded.AttestedRules = 7, 8
+	upgraded.Rules, upgraded.AttestedRules = 8, 9
 	c := watching(now, upgraded)
 	url := open(t, c, nil)
 	c.extras.Contents = append(c.extras.Contents, archive.Fixity{Path: "/deeds", Failed: &archive.Failure{At: now, Reason: "/deeds/informant"}})
 	c.observe(now.Add(time.Second), &client.Status{Cells: []client.CellStatus{upgraded}}, nil)
-	expect(t, "failed", url, "Degraded", "a run failed", "!none found damaged", "!informant", "The upgrade is unfinished", "switch-rules 8")
+	expect(t, "failed", url, "Degraded", "a run failed", "!none found damaged", "!informant", "The upgrade is unfinished", "switch-rules 9")
 
 	c.extras.Contents = []archive.Fixity{{Path: "/", Results: []archive.Result{{Files: 9, Unchecked: 2, Ended: now}}}}
 	reply := func(executor string, answer byte) client.Evidence {

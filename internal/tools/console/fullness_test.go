@@ -19,7 +19,7 @@ func dial(t *testing.T, cell *gatewaytest.Cell, caller meta.Caller) *client.Clie
 }
 
 func TestACellIsSummedFromItsAccounts(t *testing.T) {
-	for _, rules := range []meta.Rules{meta.Rules7, meta.NewestRules} {
+	for _, rules := range []meta.Rules{meta.OldestRules, meta.NewestRules} {
 		ctx, cell := t.Context(), gatewaytest.StartUnder(t, 1, rules)
 		cluster := dial(t, cell, gatewaytest.Admin)
 		s := gatewaytest.Must(cluster.OpenSession(ctx, time.Minute))

@@ -111,15 +111,10 @@ func (p *Plan) checkRules() error {
 		return nil
 	}
 	err := node.CheckRules(slices.Max(rules))
-	switch {
-	case err != nil:
-		return err
-	case p.kept.GetMigrating():
-		return node.ErrMigrating
-	case slices.Min(rules) < meta.OldestRules:
+	if err == nil && slices.Min(rules) < meta.OldestRules {
 		return node.ErrJustSwitched
 	}
-	return nil
+	return err
 }
 
 func (p *Plan) traceHistory(certificates []held[*wire.Certificate]) {

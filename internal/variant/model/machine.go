@@ -141,6 +141,25 @@ func (m *Machine) Leap(rise uint64) record.Batch {
 // Unanchored returns all the records as version 4 would have left them, whose locks protect no path (§16).
 func (m *Machine) Unanchored() record.Batch {
 	r := &request{state: m.snapshot()}
+	r.changeEachNode(func(n *node) {
+		for n.firstPinned != 0 {
+			r.unpinFirst(n)
+		}
+		n.anchor = anchor{}
+	})
+	return r.Export()
+}
+
+// Unswitched returns all the records as if version 7 had made them: the switch is yet to be noted, and no directory is known to have been opened.
+func (m *Machine) Unswitched() record.Batch {
+	r := &request{state: m.snapshot()}
+	r.changeEachNode(func(n *node) { n.opened = 0 })
+	r.putGauge(meta.GaugeSwitched, 0, 0)
+	r.putGauge(meta.GaugeSwitchedAt, 0, 0)
+	return r.Export()
+}
+
+func (r *request) changeEachNode(change func(*node)) {
 	for _, table := range []byte{directoryTable, entryTable, sharedTable} {
 		for _, k := range r.keys(key(table), all) {
 			_, isStub := decodeStub(r.need(k))
@@ -148,14 +167,10 @@ func (m *Machine) Unanchored() record.Batch {
 				continue
 			}
 			n := decodeNode(r.need(k))
-			for n.firstPinned != 0 {
-				r.unpinFirst(&n)
-			}
-			n.anchor = anchor{}
+			change(&n)
 			r.put(k, n.encode())
 		}
 	}
-	return r.Export()
 }
 
 // Records returns how many records the state has.

@@ -11,7 +11,6 @@ import (
 	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wal"
-	"ledgerline/meta"
 )
 
 const dir = "raft"
@@ -95,14 +94,6 @@ func (l *Log) Compact(snapshot *raftpb.Snapshot) error {
 		l.segments = l.segments[1:]
 	}
 	return l.wal.Trim(l.segments[0].segment)
-}
-
-// Follow has the log written in the newest format that committed rules allow. An older release may yet have to bring it forward.
-func (l *Log) Follow(rules meta.Rules) error {
-	if rules == meta.Rules7 {
-		return l.wal.Mask()
-	}
-	return l.wal.Follow(rules)
 }
 
 // Shrink frees a little of the room that a burst has left unused.

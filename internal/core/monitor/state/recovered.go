@@ -35,7 +35,7 @@ func Recovered(kept *wire.State, certificates []*wire.Certificate, through, reco
 	s.WallTime = last.WallTime
 	s.LeaseTime = last.LeaseTime
 	s.UnprovenMs = clock.MaxUnprovenMillis // a certificate does not say
-	s.followRules(&wire.Round{Rules: last.Rules})
+	s.Rules = last.Rules
 	s.Checkpoints = slices.Clone(certificates)
 	s.Certified = last.Number
 	s.Trimmed = last.Number

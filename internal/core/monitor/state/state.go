@@ -105,20 +105,13 @@ func (s *State) DirectiveOf(executor string) *wire.Directive {
 	return nil
 }
 
-// followRules also follows the migration in the rounds of an older release, so that an upgrade during it can be refused.
-func (s *State) followRules(round *wire.Round) {
-	switches := wire.RulesOf(s) == meta.Rules5 && wire.RulesOf(round) > meta.Rules5
-	s.Migrating = (s.Migrating || switches || round.Unmigrated) && !round.Migrated
-	s.Rules = round.Rules
-}
-
 // Apply moves the state past a committed round, whose encoding is data.
 func (s *State) Apply(round *wire.Round, data []byte) {
 	s.Round++
 	s.Hash = wire.RoundHash(s.Hash, s.Round, data)
 	s.WallTime, s.LeaseTime = round.WallTime, round.LeaseTime
 	s.UnprovenMs = round.UnprovenMs
-	s.followRules(round)
+	s.Rules = round.Rules
 	s.Cells = max(s.Cells, round.Cells)
 	s.followLayout(round.Layout)
 	if round.LeapAt != 0 && !round.LeapFounds {

@@ -154,6 +154,17 @@ func (c *Cell) CopyWithLeap(numbers uint64) record.Batch {
 func (c *Cell) Recover(records record.Batch) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.goOnFrom(records)
+}
+
+// LeaveRules7 has the cell go on as if it had followed those rules until now. Its next round notes the switch.
+func (c *Cell) LeaveRules7() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.goOnFrom(c.machine.Unswitched())
+}
+
+func (c *Cell) goOnFrom(records record.Batch) {
 	store := model.New()
 	Must(0, store.Load(records))
 	now := time.Since(c.began) + c.skipped
