@@ -31,7 +31,7 @@ func linkEverywhere(t *testing.T, s *client.Session, below string) {
 	}
 }
 
-func holdInSteps(name string) *meta.Request {
+func stepwiseHold(name string) *meta.Request {
 	return &meta.Request{Op: meta.OpHold, Flags: meta.Stepwise | meta.Heavy, Path: wideFile, Name: name}
 }
 
@@ -90,7 +90,7 @@ func TestALockWhosePinsBreakOffIsFinishedBeforeItIsConfirmed(t *testing.T) {
 		u, ctx := join(t, cell, gatewaytest.Admin, ample), t.Context()
 		linkEverywhere(t, u.Session, deep)
 		atNth(cell, meta.OpPin, 2, func() gatewaytest.Fate { return fate })
-		must(u.Do(ctx, holdInSteps("case")))
+		must(u.Do(ctx, stepwiseHold("case")))
 		expectMoves(t, u.Session, deep, meta.Retained)
 		atNth(cell, meta.OpUnhold, len(linkedDirectories), func() gatewaytest.Fate { return fate })
 		must(u.Unhold(ctx, wideFile, "case"))
@@ -104,7 +104,7 @@ func TestAHoldThatIsRepeatedWithoutASessionIsFinished(t *testing.T) {
 	linkEverywhere(t, u.Session, deep)
 	atNth(cell, meta.OpPin, 1, func() gatewaytest.Fate { return gatewaytest.Overloaded })
 	for _, want := range []meta.Code{meta.OutcomeUnknown, meta.Exists} {
-		_, err := u.client.Do(ctx, holdInSteps("case"))
+		_, err := u.client.Do(ctx, stepwiseHold("case"))
 		expect(t, err, want)
 	}
 	expectMoves(t, u.Session, deep, meta.Retained)
@@ -114,9 +114,9 @@ func TestAHoldThatIsPlacedWhileAnotherIsLiftedKeepsEveryPath(t *testing.T) {
 	cell := gatewaytest.Start(t, 1)
 	u, ctx := join(t, cell, gatewaytest.Admin, ample), t.Context()
 	linkEverywhere(t, u.Session, deep)
-	must(u.Do(ctx, holdInSteps("case")))
+	must(u.Do(ctx, stepwiseHold("case")))
 	atNth(cell, meta.OpUnhold, 3, func() gatewaytest.Fate {
-		cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: *holdInSteps("other")})
+		cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: *stepwiseHold("other")})
 		return gatewaytest.Answered
 	})
 	_, err := u.client.Do(ctx, &meta.Request{Op: meta.OpUnhold, Path: wideFile, Name: "case"})
@@ -134,7 +134,7 @@ func TestAHeldLinkThatIsTooDeepCannotBeRaised(t *testing.T) {
 	must(u.Symlink(ctx, wideFile, "/shortcut"))
 	expect(t, u.Rename(ctx, "/lower", "/upper"+half+"/lower", 0), meta.OK)
 
-	must(u.Do(ctx, holdInSteps("case")))
+	must(u.Do(ctx, stepwiseHold("case")))
 	expectMoves(t, u.Session, deep, meta.Retained)
 	expect(t, u.Rename(ctx, "/upper"+half+"/lower", "/lower", 0), meta.Retained)
 	// A symlink's name is no hint, so the gateway first tries the file's first link, which is the deep one.
@@ -170,7 +170,7 @@ func TestAnOwnerCannotKeepAHoldFromBeingLifted(t *testing.T) {
 	cell, ctx := gatewaytest.Start(t, 1), t.Context()
 	admin, ada := join(t, cell, gatewaytest.Admin, ample), join(t, cell, gatewaytest.User, ample)
 	linkEverywhere(t, ada.Session, deep)
-	must(admin.Do(ctx, holdInSteps("case")))
+	must(admin.Do(ctx, stepwiseHold("case")))
 	atNth(cell, meta.OpUnhold, 2, func() gatewaytest.Fate {
 		cell.Interpose(meta.Call{Caller: gatewaytest.User, Request: meta.Request{Op: meta.OpRetain, Flags: meta.Heavy, Path: wideFile}})
 		return gatewaytest.Answered
@@ -185,7 +185,7 @@ func TestARetentionPinsNothingThatAnUnholdHasFreed(t *testing.T) {
 	cell, ctx := gatewaytest.Start(t, 1), t.Context()
 	admin, ada := join(t, cell, gatewaytest.Admin, ample), join(t, cell, gatewaytest.User, ample)
 	linkEverywhere(t, ada.Session, deep)
-	must(admin.Do(ctx, holdInSteps("case")))
+	must(admin.Do(ctx, stepwiseHold("case")))
 	until := time.Now().Add(time.Hour)
 	for range linkedDirectories {
 		cell.Plant(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpUnhold, Flags: meta.Heavy, Path: wideFile, Name: "case"}})
@@ -227,7 +227,7 @@ func TestARetentionThatAnOperatorMovesProtectsItsPathThoughItsParentMovesAtOnce(
 func TestARetriedHoldOrUnholdGetsItsFirstAnswerOnceTheFileIsGone(t *testing.T) {
 	u, ctx := join(t, gatewaytest.Start(t, 1), gatewaytest.Admin, ample), t.Context()
 	linkEverywhere(t, u.Session, deep)
-	file, own := must(u.Do(ctx, holdInSteps("case"))), u.ownSession(t)
+	file, own := must(u.Do(ctx, stepwiseHold("case"))), u.ownSession(t)
 	hold := meta.Request{Op: meta.OpHold, Flags: meta.Stepwise, Path: wideFile, Name: "case", Session: own, ID: 1}
 	unhold := meta.Request{Op: meta.OpUnhold, Path: wideFile, Name: "case", Session: own, ID: 2}
 	expect(t, errorOf(u.client.Do(ctx, &hold)), meta.Exists)
@@ -247,7 +247,7 @@ func TestARetriedUnholdGetsItsFirstAnswerThoughTheHoldIsBack(t *testing.T) {
 		cell := gatewaytest.Start(t, 1)
 		u, ctx := join(t, cell, gatewaytest.Admin, ample), t.Context()
 		linkEverywhere(t, u.Session, deep)
-		must(u.Do(ctx, holdInSteps("case")))
+		must(u.Do(ctx, stepwiseHold("case")))
 		atNth(cell, meta.OpUnhold, 2, func() gatewaytest.Fate {
 			for range rivals {
 				cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: lift})
@@ -257,7 +257,7 @@ func TestARetriedUnholdGetsItsFirstAnswerThoughTheHoldIsBack(t *testing.T) {
 		unhold := lift
 		unhold.Session, unhold.ID = u.ownSession(t), 1
 		first := must(u.client.Do(ctx, &unhold))
-		must(u.Do(ctx, holdInSteps("case")))
+		must(u.Do(ctx, stepwiseHold("case")))
 		again := inOneFrame(t, byGRPC(t, []*gatewaytest.Cell{cell}, 0, gatewaytest.Admin), unhold)
 		if again.Code != meta.OK || again.Attr.Version != first.Attr.Version {
 			t.Errorf("the retry of a confirmed Unhold got %v and %+v", again.Code, again.Attr)
@@ -271,7 +271,7 @@ func TestAnUnholdIsFinishedThoughItsRetryRecordGoes(t *testing.T) {
 		cell := gatewaytest.Start(t, 1)
 		u, ctx := join(t, cell, gatewaytest.Admin, ample), t.Context()
 		linkEverywhere(t, u.Session, deep)
-		must(u.Do(ctx, holdInSteps("case")))
+		must(u.Do(ctx, stepwiseHold("case")))
 		own := u.ownSession(t)
 		atNth(cell, meta.OpUnhold, 2, func() gatewaytest.Fate {
 			cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: op, Session: own, ID: 1 + meta.RetrySlots}})

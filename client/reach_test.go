@@ -21,7 +21,7 @@ func locksOf(path string) []meta.Request {
 // linkFarAndWide gives the file of linkEverywhere a reach that is too wide, and returns the directory of its last link.
 func linkFarAndWide(t *testing.T, s *client.Session) (last string) {
 	const depth = meta.MaxSteps / 2
-	linkEverywhere(t, s)
+	linkEverywhere(t, s, "")
 	deep := strings.Repeat("/deep", depth)
 	for i := range meta.MaxSpread / depth {
 		last = fmt.Sprint(deep, "/", i)
@@ -35,10 +35,10 @@ func TestALockThatShowsProtectsEveryPath(t *testing.T) {
 	for _, lock := range locksOf("/d0/f") {
 		cell := gatewaytest.Start(t, 1)
 		u := join(t, cell, gatewaytest.Admin, ample)
-		linkEverywhere(t, u.Session)
+		linkEverywhere(t, u.Session, "")
 		atNth(cell, meta.OpPin, 1, func() gatewaytest.Fate { return gatewaytest.Overloaded })
 		must(u.client.Do(t.Context(), &lock))
-		expectMoves(t, u.Session, meta.Retained)
+		expectMoves(t, u.Session, "", meta.Retained)
 	}
 }
 
@@ -57,7 +57,7 @@ func TestAFileWhosePathsAreTooManyIsLockedOnlyInStepsThatAnOperatorAsksFor(t *te
 		}
 		atNth(cell, meta.OpPin, 2, func() gatewaytest.Fate { return gatewaytest.NoMajority })
 		must(admin.Do(ctx, new(lock)))
-		expectMoves(t, ada.Session, meta.Retained)
+		expectMoves(t, ada.Session, "", meta.Retained)
 		expect(t, ada.Rename(ctx, last, last+"-moved", 0), meta.Retained)
 	}
 }
@@ -69,6 +69,6 @@ func TestAHoldOnVeryManyPathsIsLiftedWithoutAskingForSteps(t *testing.T) {
 	must(u.Do(ctx, &meta.Request{Op: meta.OpHold, Flags: meta.Stepwise, Path: "/d0/f", Name: "case"}))
 	atNth(cell, meta.OpUnhold, 4, func() gatewaytest.Fate { return gatewaytest.Doubted })
 	must(u.Unhold(ctx, last+"/f", "case"))
-	expectMoves(t, u.Session, meta.OK)
+	expectMoves(t, u.Session, "", meta.OK)
 	expect(t, u.Rename(ctx, last, last+"-moved", 0), meta.OK)
 }

@@ -211,7 +211,7 @@ func (f *fleet) expectWardensRefuseAllButTheAuthority() {
 func TestADeploymentOfTheLastReleaseIsUpgradedAndThenAppliedTo(t *testing.T) {
 	f := prepareFleet(t, "gateways = 2\nstandbys = 0\nvariants = [\"pebble\", \"bolt\", \"sqlite\"]")
 	var err error
-	f.from, err = release6()
+	f.from, err = release7()
 	if errors.Is(err, errNoHistory) {
 		t.Skip(err)
 	}

@@ -28,7 +28,7 @@ var (
 	stranger         = edited("stranger")
 )
 
-// These are the commits of releases 0.4.0 to 0.7.0. Only a cell of the last two is upgraded in place.
+// These are the commits of releases 0.4.0 to 0.7.0. Only a cell of the last is upgraded in place.
 const (
 	release4Commit = "95de1ea83774fe61ee40b2efce56860aaf11c3a8"
 	release5Commit = "5b613b91288b6acfd2c3f3faa0ce9ffdfed929ee"
@@ -204,12 +204,12 @@ func (r *rig) install(from release, names ...string) {
 		r.must(exec.Command("cp", programIn(dir, name), draft).Run())
 		r.must(os.Rename(draft, filepath.Join(r.installed, name)))
 	}
-	if whole && slices.Contains(names, executorOf("lsm")) {
+	if whole && dir != programs && slices.Contains(names, executorOf("lsm")) {
 		r.must(linkFormerNames(r.installed))
 	}
 }
 
-// linkFormerNames does as a release's installer does, for the wardens of 0.6.0 and older.
+// linkFormerNames does as the installers of 0.5.0 to 0.7.0 do, for the wardens of 0.6.0 and older.
 func linkFormerNames(dir string) (err error) {
 	for _, former := range formerNames {
 		draft := filepath.Join(dir, "new")

@@ -14,13 +14,10 @@ import (
 	"sync"
 	"testing"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/protobuf/encoding/protowire"
-
-	"ledgerline/api"
 	"ledgerline/blob"
+	"ledgerline/client"
 	"ledgerline/internal/core/monitor/judge"
+	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/lab/cell"
 	"ledgerline/meta"
 )
@@ -28,26 +25,18 @@ import (
 // These tests run earlier releases' own programs.
 
 func TestACellOfTheLastReleaseIsUpgradedAndSwitchedUnderLoad(t *testing.T) {
-	upgradeAndSwitch(t, release7, meta.Rules8)
-}
-
-func TestACellOfRules7IsUpgradedAndSwitchedUnderLoad(t *testing.T) {
-	upgradeAndSwitch(t, release6, meta.Rules7)
-}
-
-func upgradeAndSwitch(t *testing.T, from release, rules meta.Rules) {
-	r := start(t, setup{machines: 3, release: from})
+	r := start(t, setup{machines: 3, release: release7})
 	expectNothingLost := r.holdStores()
-	h := r.fillFixtures(from, r.Deployment())
+	h := r.fillFixtures(release7, r.Deployment())
 	for _, text := range []string{"first", "second", "third"} {
 		h.save(text)
 	}
-	h.expectRefusal("m1", "switch-rules", fmt.Sprint(rules+1))
+	h.expectRefusal("m1", "switch-rules", "9")
 
 	// The folders are still young, and reach back to the cell's first round.
 	h.rollTo(current)
 	h.expectWhole()
-	h.rollTo(from)
+	h.rollTo(release7)
 	h.expectWhole()
 	r.age()
 	h.rollTo(current)
@@ -90,41 +79,72 @@ func (h *fixtures) expectOverwritesKept(second meta.TrashKind) {
 	}
 }
 
-// The warden of 0.6.0 starts the executors by links with their former names. This release's, at the end, has none.
+// The wardens are never restarted, an operator keeps the old command, and one machine comes back with the old programs.
+func TestWhatIsLeftOfTheLastReleaseAfterTheSwitchDoesNoHarm(t *testing.T) {
+	r := prepare(t)
+	r.installFirst(setup{release: release7})
+	r.boot(cell.Options{Dir: t.TempDir(), Programs: r.installed, Machines: 3, Settings: "standbys = 1\ngateways = 3"})
+	h := r.fillFixtures(release7, r.Deployment())
+	h.rollTo(current)
+	r.switchToNewest()
+
+	// That release repeats any other refusal for a minute, and keeps the store closed meanwhile.
+	moved := filepath.Join(t.TempDir(), "moved")
+	r.must(exec.Command("cp", "-a", h.store, moved).Run())
+	printed, err := h.oldCommand("store", "set", moved).CombinedOutput()
+	if err == nil || !strings.Contains(string(printed), meta.NotPermitted.Error()) || !strings.Contains(string(printed), "which this program lacks") {
+		t.Errorf("the last release's store set gave %v: %s", err, printed)
+	}
+	h.save("the store is open")
+
+	r.expectOnlyGatewaysAreServers()
+	r.expectOldGatewayUnserved("c")
+	h.expectWhole()
+}
+
+// expectOnlyGatewaysAreServers looks at the certificates that the wardens issue in a rotation.
+func (r *rig) expectOnlyGatewaysAreServers() {
+	r.Helper()
+	r.step(r.Deployment(), "rotate")
+	for _, n := range r.awaitWhole().Nodes {
+		keys, err := pki.ReadCredentials(filepath.Join(r.Folder(n.Machine), "data", "keys", r.config.Cells[0].Name, n.ID+".pem"))
+		r.must(err)
+		if isServer := pki.IsForServer(keys.Certificate); isServer != (n.Kind == "gateway") {
+			r.Errorf("the certificate of %s is valid for a server: %v", n.ID, isServer)
+		}
+	}
+}
+
+// expectOldGatewayUnserved boots a machine with the last release's programs. Its gateway would call a request of the new rules invalid.
+func (r *rig) expectOldGatewayUnserved(machine string) {
+	r.Helper()
+	r.install(release7)
+	r.inject(cell.OnMachine(cell.Kill, machine))
+	r.await("the old gateway to be named", func(cell.Status) bool {
+		printed, _ := r.command("status")
+		return strings.Contains(printed, "g3 needs another release")
+	})
+	for range 10 { // each client chooses its gateway anew
+		c, err := client.Dial(r.patiently(), r.config, client.Options{})
+		r.must(err)
+		_, err = c.Do(r.patiently(), &meta.Request{Op: meta.OpAudit})
+		c.Close()
+		r.must(err)
+	}
+	r.install(current)
+	r.awaitWhole()
+}
+
 func TestACellOfRules5ComesForwardByWayOfTheLastRelease(t *testing.T) {
 	r := prepare(t)
 	dir := t.TempDir()
-	// With no standby to take its seat, each executor would wait 30 s for its turn in an upgrade.
-	boot := func(from string) { r.boot(cell.Options{Dir: dir, Programs: from, Args: []string{"--standbys", "1"}}) }
-	r.installFirst(setup{release: release4, others: []release{release6}})
-	boot(r.installed)
+	r.installFirst(setup{release: release4, others: []release{release6, release7}})
+	r.bootInstalled(dir)
 	h := r.fillFixtures(release4, r.inCell())
 	h.addDefault()
 	h.demand(meta.OK, meta.Request{Op: meta.OpClose, Handle: h.draft})
 	h.old("retain", "-r", "--default", "0", "--mode", "none", "/kept/default")
-	r.halt()
-	r.expectFolderRefused(dir, "`ledgerline switch-rules 7` first")
-
-	// A switch that passes over the migration leaves that to be done.
-	r.install(release6)
-	boot(r.installed)
-	r.switchUnmigrated(meta.Rules6)
-	r.switchUnmigrated(meta.Rules7)
-	r.awaitCheckpoints(2)
-	r.halt()
-	r.expectFolderRefused(dir, "`ledgerline switch-rules 7` again")
-
-	boot(r.installed)
-	h.rejoin()
-	h.from = release6
-	h.old("switch-rules", "7")
-	h.described = h.describe()
-	r.awaitCheckpoints(untilTrimmed)
-	h.rollTo(current)
-	r.switchToNewest()
-	r.halt()
-	boot(programs)
-	h.rejoin()
+	h.comeForward(dir)
 	r.expectFormerNames(r.awaitWhole())
 	h.expectWhole()
 	h.demand(meta.Retained, meta.Request{Op: meta.OpUnlink, Path: "/kept/default/draft"})
@@ -133,23 +153,81 @@ func TestACellOfRules5ComesForwardByWayOfTheLastRelease(t *testing.T) {
 	h.expectNewBackupWhole()
 }
 
-// One machine is then put back as it was under rules 6.
 func TestACellOfRules6ComesForwardByWayOfTheLastRelease(t *testing.T) {
 	r := prepare(t)
 	dir := t.TempDir()
-	r.installFirst(setup{release: release5, others: []release{release6}})
-	r.boot(cell.Options{Dir: dir, Programs: r.installed, Machines: 3, Settings: "standbys = 1"})
-	h := r.fillFixtures(release5, r.Deployment())
+	r.installFirst(setup{release: release5, others: []release{release6, release7}})
+	r.bootInstalled(dir)
+	h := r.fillFixtures(release5, r.inCell())
 	for _, text := range []string{"first", "second", "third"} {
 		h.save(text)
 	}
-	h.expectRefusal("`ledgerline switch-rules 7` first", "deploy", r.ClusterFile(), "--dir", r.Deployment())
-	stale := r.inject(cell.OnMachine(cell.RollBack, "c").Lasting(untilHealed))
+	h.comeForward(dir)
+	h.expectWhole()
+	h.expectStillBarred()
+	h.save("fourth")
+	h.expectOverwritesKept(meta.OverwrittenAgain)
+	h.expectClientRefused(release5, "its first frame is of kind 4")
+	h.expectNewBackupWhole()
+}
 
-	h.rollTo(release6)
-	h.from = release6
-	r.awaitAttested(meta.Rules7)
-	h.old("switch-rules", "7")
+// comeForward takes a cell that "up" runs through each step that this release's refusals name.
+func (h *fixtures) comeForward(dir string) {
+	h.Helper()
+	for _, step := range []struct {
+		by    release
+		rules meta.Rules
+		named string
+	}{
+		{release6, meta.Rules7, "release 0.6.0, and run that release's `ledgerline switch-rules 7`; then"},
+		{release7, meta.Rules8, stepFromRules7},
+	} {
+		h.halt()
+		h.expectFolderRefused(dir, step.named)
+		h.install(step.by)
+		h.bootInstalled(dir)
+		h.rejoin()
+		h.from = step.by
+		h.switchUpTo(step.rules, h.old)
+		if step.rules == meta.Rules7 && h.draft != 0 {
+			h.described = h.describe() // the migration has changed what a default's files show
+		}
+		h.awaitCheckpoints(untilTrimmed)
+	}
+	h.halt()
+	h.install(current)
+	h.bootInstalled(dir)
+	h.rejoin()
+	h.switchToNewest()
+}
+
+const stepFromRules7 = "no longer has: run it with release 0.7.0, and run that release's `ledgerline switch-rules 8` first"
+
+// One machine is then put back as it was under rules 7.
+func TestACellOfRules7ComesForwardByWayOfTheLastRelease(t *testing.T) {
+	r := prepare(t)
+	r.installFirst(setup{release: release6, others: []release{release7}})
+	r.boot(cell.Options{Dir: t.TempDir(), Programs: r.installed, Machines: 3, Settings: "standbys = 1"})
+	h := r.fillFixtures(release6, r.Deployment())
+	for _, text := range []string{"first", "second", "third"} {
+		h.save(text)
+	}
+	stale := r.inject(cell.OnMachine(cell.RollBack, "c").Lasting(untilHealed))
+	h.rollTo(release7)
+	h.from = release7
+	h.expectRefusal(stepFromRules7, "deploy", r.ClusterFile(), "--dir", r.Deployment())
+
+	// Each warden restarts. The other machines' monitors say meanwhile that they have been brought forward, by which they mean rules 7.
+	for _, machine := range r.Machines() {
+		off := r.inject(cell.OnMachine(cell.Kill, machine).Lasting(untilHealed))
+		if machine == "a" {
+			r.expectWardenRefuses(filepath.Join(r.Deployment(), "machines", machine), r.Folder(machine), stepFromRules7)
+		}
+		r.heal(off)
+		r.awaitWhole()
+	}
+
+	r.switchUpTo(meta.Rules8, h.old)
 	r.awaitCheckpoints(untilTrimmed)
 	h.rollTo(current)
 	r.switchToNewest()
@@ -161,27 +239,31 @@ func TestACellOfRules6ComesForwardByWayOfTheLastRelease(t *testing.T) {
 	h.expectWhole()
 	h.expectStillBarred()
 	h.save("fourth")
-	h.expectOverwritesKept(meta.OverwrittenAgain)
-	h.expectClientRefused(release5, "its first frame is of kind 4")
+	h.expectOverwritesKept(meta.Overwritten)
 	h.expectNewBackupWhole()
 }
 
-func TestACellThatCouldReplayRules6IsRefusedUntilTheLastReleaseHasRunOn(t *testing.T) {
+func (r *rig) expectWardenRefuses(machine, data, step string) {
+	r.Helper()
+	r.expectRefusedUntouched(filepath.Join(data, "data"), step, "warden", "--machine", machine, "--data", data)
+}
+
+func TestACellThatCouldReplayRules7IsRefusedUntilTheLastReleaseHasRunOn(t *testing.T) {
 	r := prepare(t)
 	dir := t.TempDir()
-	r.installFirst(setup{release: release5, others: []release{release6}})
+	r.installFirst(setup{release: release6, others: []release{release7}})
 	r.bootInstalled(dir)
 	r.do(meta.Request{Op: meta.OpCreate, Path: "kept"})
 	r.halt()
-	r.install(release6)
+	r.install(release7)
 	r.bootInstalled(dir)
-	r.awaitAttested(meta.Rules7)
+	r.awaitAttested(meta.Rules8)
 
 	// With one seat away the log cannot be trimmed, however slow this test is.
 	admin, err := r.client.Admin("")
 	r.must(err)
 	r.inject(cell.On(cell.Pause, r.awaitWhole().With("active")[0].ID).Lasting(untilHealed))
-	r.must(admin.SwitchRules(r.patiently(), meta.Rules7))
+	r.must(admin.SwitchRules(r.patiently(), meta.Rules8))
 	r.awaitCheckpoints(2)
 	r.halt()
 	r.expectRefusedUntouched(filepath.Join(dir, "cell"), "has said healthy for a minute", "up", "--dir", filepath.Join(dir, "cell"))
@@ -204,26 +286,18 @@ func (r *rig) awaitCheckpoints(count uint64) {
 	r.await(fmt.Sprint("checkpoint ", goal), func(s cell.Status) bool { return s.Checkpoint >= goal })
 }
 
-// switchUnmigrated calls a gateway of 0.6.0 as its "switch-rules" does, but mends nothing afterwards.
-func (r *rig) switchUnmigrated(rules meta.Rules) {
-	r.Helper()
-	r.awaitAttested(rules)
-	conn, err := grpc.NewClient(r.config.Cells[0].Gateways[0], grpc.WithTransportCredentials(credentials.NewTLS(r.identity())))
-	r.must(err)
-	defer conn.Close()
-	const storeMarked = 3 // a field that only that release has
-	request := &api.SwitchRulesRequest{Rules: uint32(rules)}
-	request.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, storeMarked, protowire.VarintType), 1))
-	_, err = api.NewCellClient(conn).SwitchRules(r.patiently(), request)
-	r.must(err)
-}
-
 func (r *rig) switchToNewest() {
 	r.Helper()
+	r.switchUpTo(meta.NewestRules, func(args ...string) { r.mustCommand(args...) })
+}
+
+// switchUpTo runs some release's command for each version in turn.
+func (r *rig) switchUpTo(last meta.Rules, run func(args ...string)) {
+	r.Helper()
 	present := r.await("the cell's rules", func(s cell.Status) bool { return s.Rules != 0 }).Rules
-	for rules := present + 1; rules <= meta.NewestRules; rules++ {
+	for rules := present + 1; rules <= last; rules++ {
 		r.awaitAttested(rules)
-		r.mustCommand("switch-rules", fmt.Sprint(rules))
+		run("switch-rules", fmt.Sprint(rules))
 		r.await(fmt.Sprint("rules ", rules), func(s cell.Status) bool { return s.Whole() && s.Rules == rules })
 	}
 }
@@ -317,9 +391,23 @@ func TestABackupOfRules6IsImported(t *testing.T) {
 	r.halt()
 	var refusing sync.WaitGroup
 	defer refusing.Wait()
-	refusing.Go(func() {
-		r.expectRefusedUntouched(filepath.Join(data, "data"), "`ledgerline switch-rules 7` first", "warden", "--machine", machine, "--data", data)
-	})
+	refusing.Go(func() { r.expectWardenRefuses(machine, data, "`ledgerline switch-rules 7`; then") })
+
+	h.importAndRejoin(file)
+	h.expectWhole()
+	h.expectPathsProtected()
+	r.mustCommand("fsck")
+	r.expectEjectedOnly()
+}
+
+func TestABackupOfRules7IsImported(t *testing.T) {
+	r := prepare(t)
+	r.installFirst(setup{release: release6})
+	r.bootInstalled(t.TempDir())
+	h := r.fillFixtures(release6, r.inCell())
+	file := filepath.Join(t.TempDir(), "backup")
+	h.old("export", file)
+	r.halt()
 
 	h.importAndRejoin(file)
 	h.expectWhole()

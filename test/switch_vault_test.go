@@ -13,7 +13,7 @@ func TestADepositOfTheLastReleaseThatSettlesAfterTheSwitchHasItsPeriod(t *testin
 	const settle, period = 30 * time.Second, 10 * time.Second
 	r := prepare(t)
 	dir := t.TempDir()
-	r.installFirst(setup{release: release6})
+	r.installFirst(setup{release: release7})
 	r.bootInstalled(dir)
 	r.do(meta.Request{Op: meta.OpMkdir, Path: "vault", Mode: 0o755})
 	r.do(meta.Request{Op: meta.OpMakeVault, Path: "vault", RetainMode: meta.Compliance, Period: uint64(period.Seconds()), TTL: uint32(settle.Milliseconds())})

@@ -97,7 +97,7 @@ var (
 		`internal/variant/varianttest:TestCopyWithoutBugs`,
 		// An archive or a shallow clone cannot build the last release. In a whole clone these are never skipped.
 		`test:Test.*TheLastRelease.*`,
-		`test:Test(ABackupOfRules[56]IsImported|ACellOfRules7IsUpgraded.*)`,
+		`test:TestABackupOfRules[567]IsImported`,
 		// Linux weighs sessions only in the root group of the first version of cgroups.
 		`internal/daemon/confine:TestManyThreadsGetNoMoreThanANeighboursOne`,
 		// Debian has no package of bagit.py. The rest of the test runs without it.
