@@ -26,7 +26,7 @@ what went wrong. Figures from a "shared" or "busy" machine are good for proporti
 | **The trash** | [trash](trash.md), [trash-under-load](trash-under-load.md), [undelete](undelete.md), [undelete-and-parts](undelete-and-parts.md), [undelete-and-opened-directories](undelete-and-opened-directories.md), [undelete-and-missing-records](undelete-and-missing-records.md) |
 | **S3 and the audit log** | [s3-front-end](s3-front-end.md), [s3-model](s3-model.md), [parts-are-contents](parts-are-contents.md), [the-audit-log](the-audit-log.md), [promises-of-s3-audit-and-receipts](promises-of-s3-audit-and-receipts.md) |
 | **Running it** | [warden](warden.md), [a-program-for-the-nodes](a-program-for-the-nodes.md), [deployment](deployment.md), [committed-layouts](committed-layouts.md), [one-host-however-it-is-spelt](one-host-however-it-is-spelt.md), [key-rotation](key-rotation.md), [room-held-in-advance](room-held-in-advance.md), [contents-leave-the-reserve](contents-leave-the-reserve.md), [damage-by-its-cause](damage-by-its-cause.md), [scheduled-upkeep](scheduled-upkeep.md), [monitoring](monitoring.md), [one-verdict](one-verdict.md), [misleading-output](misleading-output.md), [fullness-in-the-console](fullness-in-the-console.md) |
-| **Releases and upgrades** | [packaging](packaging.md), [versions](versions.md), [turns](turns.md), [frozen-states](frozen-states.md), [dropping-old-releases](dropping-old-releases.md), [rules-9](rules-9.md) |
+| **Releases and upgrades** | [packaging](packaging.md), [versions](versions.md), [turns](turns.md), [frozen-states](frozen-states.md), [dropping-old-releases](dropping-old-releases.md), [dropping-rules-7](dropping-rules-7.md), [rules-9](rules-9.md) |
 | **Backups and recovery** | [backup](backup.md), [cells-side-by-side](cells-side-by-side.md), [one-cut](one-cut.md), [backup-marks](backup-marks.md), [converting-backups](converting-backups.md), [recovery](recovery.md), [undecided-names](undecided-names.md) |
 | **Safe defaults** | [risky-defaults](risky-defaults.md), [risky-defaults-of-the-store](risky-defaults-of-the-store.md), [risky-defaults-of-operations](risky-defaults-of-operations.md), [risky-defaults-of-monitoring](risky-defaults-of-monitoring.md) |
 | **Looking for bugs** | [checker](checker.md), [simulator](simulator.md), [simulating-slow-machines](simulating-slow-machines.md), [whole-machines](whole-machines.md), [separate-machines](separate-machines.md), [rare-failures](rare-failures.md), [old-failures](old-failures.md), [ci](ci.md), [long-outages](long-outages.md), [mutants](mutants.md), [model-check](model-check.md), [fuzzing](fuzzing.md), [independent-checks](independent-checks.md), [promise-checks](promise-checks.md), [a-liars-leeway](a-liars-leeway.md), [limits-attacked](limits-attacked.md) |
