@@ -93,7 +93,7 @@ func TestALockWhosePinsBreakOffIsFinishedBeforeItIsConfirmed(t *testing.T) {
 		must(u.Do(ctx, stepwiseHold("case")))
 		expectMoves(t, u.Session, deep, meta.Retained)
 		atNth(cell, meta.OpUnhold, len(linkedDirectories), func() gatewaytest.Fate { return fate })
-		must(u.Unhold(ctx, wideFile, "case"))
+		must(u.Do(ctx, &meta.Request{Op: meta.OpUnhold, Flags: meta.Heavy, Path: wideFile, Name: "case"}))
 		expectMoves(t, u.Session, deep, meta.OK)
 	}
 }
@@ -119,7 +119,7 @@ func TestAHoldThatIsPlacedWhileAnotherIsLiftedKeepsEveryPath(t *testing.T) {
 		cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: *stepwiseHold("other")})
 		return gatewaytest.Answered
 	})
-	_, err := u.client.Do(ctx, &meta.Request{Op: meta.OpUnhold, Path: wideFile, Name: "case"})
+	_, err := u.client.Do(ctx, &meta.Request{Op: meta.OpUnhold, Flags: meta.Heavy, Path: wideFile, Name: "case"})
 	expect(t, err, meta.OutcomeUnknown)
 	expectMoves(t, u.Session, deep, meta.Retained)
 }
@@ -175,7 +175,7 @@ func TestAnOwnerCannotKeepAHoldFromBeingLifted(t *testing.T) {
 		cell.Interpose(meta.Call{Caller: gatewaytest.User, Request: meta.Request{Op: meta.OpRetain, Flags: meta.Heavy, Path: wideFile}})
 		return gatewaytest.Answered
 	})
-	_, err := admin.client.Do(ctx, &meta.Request{Op: meta.OpUnhold, Path: wideFile, Name: "case"})
+	_, err := admin.client.Do(ctx, &meta.Request{Op: meta.OpUnhold, Flags: meta.Heavy, Path: wideFile, Name: "case"})
 	if holds := must(admin.client.Stat(ctx, wideFile)).Holds; len(holds) > 0 {
 		t.Errorf("the owner has kept the holds %q in place: lifting gave %v", holds, err)
 	}
@@ -229,7 +229,7 @@ func TestARetriedHoldOrUnholdGetsItsFirstAnswerOnceTheFileIsGone(t *testing.T) {
 	linkEverywhere(t, u.Session, deep)
 	file, own := must(u.Do(ctx, stepwiseHold("case"))), u.ownSession(t)
 	hold := meta.Request{Op: meta.OpHold, Flags: meta.Stepwise, Path: wideFile, Name: "case", Session: own, ID: 1}
-	unhold := meta.Request{Op: meta.OpUnhold, Path: wideFile, Name: "case", Session: own, ID: 2}
+	unhold := meta.Request{Op: meta.OpUnhold, Flags: meta.Heavy, Path: wideFile, Name: "case", Session: own, ID: 2}
 	expect(t, errorOf(u.client.Do(ctx, &hold)), meta.Exists)
 	must(u.client.Do(ctx, &unhold))
 	for _, dir := range linkedDirectories {
@@ -277,7 +277,7 @@ func TestAnUnholdIsFinishedThoughItsRetryRecordGoes(t *testing.T) {
 			cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: op, Session: own, ID: 1 + meta.RetrySlots}})
 			return gatewaytest.Answered
 		})
-		must(u.client.Do(ctx, &meta.Request{Op: meta.OpUnhold, Path: wideFile, Name: "case", Session: own, ID: 1}))
+		must(u.client.Do(ctx, &meta.Request{Op: meta.OpUnhold, Flags: meta.Heavy, Path: wideFile, Name: "case", Session: own, ID: 1}))
 		expectMoves(t, u.Session, deep, meta.OK)
 	}
 }
