@@ -155,7 +155,7 @@ func FuzzParts(f *testing.F) {
 
 	f.Fuzz(func(t *testing.T, parts []byte) {
 		mgr := newHermit(nil)
-		mgr.partBytes, mgr.certificates[1], mgr.fetcher.pending = partBytes, c, []*download{{number: 1, source: "e1"}}
+		mgr.partBytes, mgr.certificates[1], mgr.fetcher.pending = partBytes, c, []*download{{number: 1, source: "e1", asked: partBytes}}
 		for encoded := range wire.Items(parts) {
 			if part := new(wire.CheckpointPart); proto.Unmarshal(encoded, part) == nil {
 				mgr.receivePart("e1", part)

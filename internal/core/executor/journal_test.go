@@ -2,7 +2,7 @@ package executor
 
 import (
 	"errors"
-	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -47,29 +47,33 @@ func FuzzJournal(f *testing.F) {
 
 func TestRoundsThatDamageCutsOffAreKeptWhileTheyAreNeeded(t *testing.T) {
 	folder := simdisk.New(100)
-	marked := func(round uint64) []byte { return fmt.Appendf(nil, "round %-100d", round) }
+	filler := make([]byte, 100)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(filler) // so that each round fills a segment, although it is compressed
 	instance := func(trimmed, from, through uint64) {
 		j, err := openJournal(folder, newChain())
 		if err != nil {
 			t.Fatal(err)
 		}
 		for round := from; round <= through; round++ {
-			err = errors.Join(err, j.trim(trimmed), j.append(&wire.JournalEntry{Number: round, Round: marked(round)}), j.flush(true))
+			err = errors.Join(err, j.trim(trimmed), j.append(&wire.JournalEntry{Number: round, Round: filler}), j.flush(true))
 		}
 		if err != nil {
 			t.Fatal(err)
 		}
 	}
 	instance(0, 1, 5)
+	second, _ := folder.Open(journalDir + "/0001.log")
+	round2 := make([]byte, 64)
+	second.ReadAt(round2, 50)
 	third, _ := folder.Open(journalDir + "/0002.log")
 	third.WriteAt([]byte("a hole"), 60)
 
 	instance(1, 6, 9)
-	if !folder.Holds(journalDir, marked(2)) {
+	if !folder.Holds(journalDir, round2) {
 		t.Error("round 2 was overwritten while the monitors had trimmed only round 1")
 	}
 	instance(5, 10, 15)
-	if folder.Holds(journalDir, marked(2)) {
+	if folder.Holds(journalDir, round2) {
 		t.Error("round 2 is kept although it is no longer needed")
 	}
 }

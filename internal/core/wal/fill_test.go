@@ -47,11 +47,13 @@ func TestZerosAheadCostNoRecordInAPowerCut(t *testing.T) {
 func TestOpeningWritesNoZerosOverWhatFollowsDamage(t *testing.T) {
 	u := &user{t: t, disk: simdisk.New(roomySegmentBytes)}
 	must(t, u.open(), u.append(5), u.sync())
+	stored := make([]byte, u.held[3].at.size)
+	_, readErr := u.log.last().file.ReadAt(stored, u.held[3].at.offset+frameBytes)
 	_, err := u.log.last().file.WriteAt([]byte("rot"), u.held[2].at.offset+frameBytes)
-	must(t, err)
+	must(t, readErr, err)
 	_, err = Open(u.disk, dir, func(Location, []byte) error { return nil })
 	must(t, err)
-	if !u.disk.Holds(dir, numbered(4)) {
+	if !u.disk.Holds(dir, stored) {
 		t.Error("a record after the damage was overwritten")
 	}
 }

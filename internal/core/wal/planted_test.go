@@ -2,6 +2,7 @@ package wal
 
 import (
 	"bytes"
+	"crypto/subtle"
 	"encoding/binary"
 	"testing"
 
@@ -22,13 +23,18 @@ func TestBytesLeftInAReusedFileNeverPassForARecord(t *testing.T) {
 	defer log.Close()
 	honest, forged := []byte("honest"), []byte("forged")
 	planted := log.last()
-	future := header{number: planted.number + 2, salt: planted.salt}.keyed()
+	future := header{number: planted.number + 2, salt: planted.salt}.inFormat(Format)
 
-	bait := bytes.Clone(honest)
-	bait = binary.BigEndian.AppendUint32(bait, uint32(len(forged)))
-	bait = binary.BigEndian.AppendUint32(bait, future.checksum(headerBytes+frameBytes+int64(len(honest)), forged))
-	filler := make([]byte, testSegmentBytes)
-	_, first := log.Append(bait, forged, filler)
+	stored := append(bytes.Clone(forged), asItIs)
+	bait := append(bytes.Clone(honest), asItIs)
+	forgedAt := headerBytes + frameBytes + int64(len(bait))
+	future.applyMask(forgedAt, stored)
+	bait = binary.BigEndian.AppendUint32(bait, uint32(len(stored)))
+	bait = binary.BigEndian.AppendUint32(bait, future.checksum(forgedAt, stored))
+	bait = append(bait, stored...)
+	planted.applyMask(headerBytes, bait) // the log's own mask takes this off again
+	filler := noise(testSegmentBytes)
+	_, first := log.Append(bait, filler)
 	at, second := log.Append(filler)
 	must(t, first, second, log.Sync(), log.Trim(at.Segment))
 	_, err = log.Append(honest)
@@ -51,7 +57,7 @@ func TestNoTwoSegmentsShareASalt(t *testing.T) {
 		log, err := Open(smallSegments{osdisk.Dir(t.TempDir())}, dir, nil)
 		must(t, err)
 		for range 3 {
-			_, err = log.Append(make([]byte, testSegmentBytes))
+			_, err = log.Append(noise(testSegmentBytes))
 			must(t, err)
 			if seen[log.last().salt] {
 				t.Errorf("the salt %x is used again", log.last().salt)
@@ -69,12 +75,14 @@ func TestATornRecordNeverPassesForAnother(t *testing.T) {
 	log, err := Open(folder, dir, nil)
 	must(t, err)
 	defer log.Close()
-	record := make([]byte, 100)
-	at, err := log.Append(record)
+	at, err := log.Append(noise(100))
 	must(t, err, log.Sync())
 	castagnoliPolynomial := []byte{0xf1, 0x76, 0xec, 0x05, 0x01}
-	_, err = log.last().file.WriteAt(castagnoliPolynomial, at.offset+frameBytes+90)
-	must(t, err)
+	torn := make([]byte, len(castagnoliPolynomial))
+	_, readErr := log.last().file.ReadAt(torn, at.offset+frameBytes+90)
+	subtle.XORBytes(torn, torn, castagnoliPolynomial)
+	_, err = log.last().file.WriteAt(torn, at.offset+frameBytes+90)
+	must(t, readErr, err)
 
 	must(t, Read(folder, dir, func(_ Location, found []byte) error {
 		t.Errorf("read a record that was never written: %x", found)
