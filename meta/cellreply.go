@@ -153,6 +153,8 @@ func (n *renumbering) section() {
 		for range 2 * n.uint(MaxList) {
 			n.number()
 		}
+	case tagTouched:
+		n.int()
 	case tagHistory:
 		n.skipNumbers(3)
 	case tagAudit:

@@ -171,10 +171,16 @@ const (
 	NoSymlinks                               // fail with Loop rather than follow a symlink
 	NoLocator                                // Stat, List: leave out locators, which hold the keys of blobs
 	Stepwise                                 // Hold, Retain: an operator accepts that very many paths are protected only after the lock shows
-	WithHistory                              // Usage: add the subject's History
+	WithHistory                              // Usage: add the subject's History; Stat, under Rules9: add Touched
 	Arrivals                                 // Moves: list every inode that was renamed or linked
+)
 
-	allFlags = (Arrivals<<1 - 1) &^ Missed
+// These flags need Rules9.
+const (
+	Hidden   Flags = Arrivals << (iota + 1) // Rename: no path leads to this top-level entry, so an operator may give it one although it is locked
+	Relative                                // SetUsage: the count is of a state whose figures were Start and Length
+
+	allFlags = (Relative<<1 - 1) &^ Missed
 )
 
 // Set says which attributes a SetAttr gives.

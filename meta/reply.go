@@ -156,6 +156,8 @@ type Reply struct {
 	Cache   *CacheLease
 	History *History
 	Audit   *Audit
+	// Touched is the wall time at which a file was given its mtime, or 0 if a save gave it. It is nil before Rules9.
+	Touched *int64
 }
 
 // Page is the entries of one List reply. They are decoded only when visited,
@@ -220,6 +222,7 @@ const (
 	tagArrivals
 	tagAudit
 	tagPage
+	tagTouched
 )
 
 // skipTag consumes the next section's tag, if it is the given one.
@@ -351,6 +354,8 @@ func (p *Reply) Decode(src string) error {
 			p.Moves = r.arrivals()
 		case tagAudit:
 			p.Audit = r.audit()
+		case tagTouched:
+			p.Touched = new(r.int())
 		default:
 			r.fail()
 		}

@@ -75,7 +75,7 @@ type Request struct {
 
 	// Space makes Acquire take a lock, and GetLease look for one that would
 	// conflict. The lock covers Length bytes from Start, or with Length 0 all of them.
-	// For Trash and DropTrash, Start is a record's version (see TrashKey.Request).
+	// For Trash and DropTrash, Start is a record's version (see TrashKey.Request). For SetUsage, see Relative.
 	Space         LockSpace
 	Start, Length uint64
 
@@ -136,7 +136,8 @@ func (r *Request) Check() error {
 }
 
 func (r *Request) checkFields() string {
-	hasRange := (r.Start != 0 || r.Length != 0) && r.Op != OpTrash && r.Op != OpDropTrash
+	isCorrection := r.Op == OpSetUsage && r.Flags&Relative != 0
+	hasRange := (r.Start != 0 || r.Length != 0) && r.Op != OpTrash && r.Op != OpDropTrash && !isCorrection
 	switch {
 	case r.Op == 0 || r.Op > LastOp:
 		return "unknown operation"
@@ -150,8 +151,8 @@ func (r *Request) checkFields() string {
 		return "the mode is above 07777"
 	case r.Size > 1<<63-1:
 		return "the size is too large"
-	case r.Files > 1<<63-1:
-		return "the number of files is too large"
+	case r.Files > 1<<63-1 || isCorrection && max(r.Start, r.Length) > 1<<63-1:
+		return "a figure is too large"
 	case r.Access > Read|Write || r.LeaseMode > Exclusive || r.RetainMode > Compliance:
 		return "unknown access, lease or retention mode"
 	case r.Space > Fcntl:
@@ -236,6 +237,8 @@ func (r *Request) checkRename() string {
 	switch {
 	case r.Flags&Exchange != 0 && r.Flags&(NoReplace|Whole|AndRetain|AndHold) != 0:
 		return "Exchange excludes NoReplace, Whole, AndRetain and AndHold"
+	case r.Flags&Hidden != 0 && r.Flags&(NoReplace|Whole|AndRetain|AndHold) != NoReplace:
+		return "Hidden needs NoReplace, and excludes Whole, AndRetain and AndHold"
 	case r.Flags&AndRetain != 0 && (r.Flags&Default != 0 || r.RetainMode == 0 || r.Until <= 0):
 		return "AndRetain needs both a mode and a time"
 	case r.Flags&AndHold != 0:

@@ -64,6 +64,10 @@ func TestCheck(t *testing.T) {
 			{Op: OpRename, Flags: AndRetain, RetainMode: Compliance},
 			{Op: OpRename, Flags: AndRetain, Until: 1},
 			{Op: OpRename, Flags: AndHold},
+			{Op: OpRename, Flags: Hidden},
+			{Op: OpRename, Flags: Hidden | NoReplace | Whole},
+			{Op: OpSetUsage, Start: 1},
+			{Op: OpSetUsage, Flags: Relative, Length: 1 << 63},
 			{Op: OpUnlink, Session: 1, ID: 2, Unanswered: 3},
 			{Op: OpUnlink, ID: 2, Unanswered: 1},
 			{Op: OpKeepAlive, Session: 1, ID: 2, Unanswered: 1},
@@ -138,7 +142,8 @@ func TestNamesKeepUpWithConstants(t *testing.T) {
 
 func TestWhatAnEarlierReleaseCannotCheckNeedsLaterRules(t *testing.T) {
 	for request, want := range map[Request]Rules{{Op: OpReleaseCache, Flags: IfClosed | Abandon, IfTarget: 1}: Rules7,
-		{Op: OpStat, Flags: Whole}: Rules8, {Op: OpMoves, Flags: Arrivals | Heavy}: Rules8, {Op: OpCreate, Unanswered: 1}: Rules8, {Op: OpAudit}: Rules9} {
+		{Op: OpStat, Flags: Whole}: Rules8, {Op: OpMoves, Flags: Arrivals | Heavy}: Rules8, {Op: OpCreate, Unanswered: 1}: Rules8, {Op: OpAudit}: Rules9,
+		{Op: OpRename, Flags: Hidden}: Rules9, {Op: OpSetUsage, Flags: Relative}: Rules9} {
 		if got := request.Needs(); got != want {
 			t.Errorf("%v with the flags %#x needs rules %d, want %d", request.Op, request.Flags, got, want)
 		}

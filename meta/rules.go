@@ -31,7 +31,7 @@ const (
 // just as a program that cannot decode it would answer.
 func (r *Request) Needs() Rules {
 	switch {
-	case r.Op >= OpAudit:
+	case r.Op >= OpAudit || r.Flags >= Hidden:
 		return Rules9
 	case r.Flags >= Whole || r.Unanswered != 0:
 		return Rules8

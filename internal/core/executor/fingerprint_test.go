@@ -24,7 +24,7 @@ import (
 var fingerprints = map[meta.Rules]string{
 	7: "fbff14dcab0c96ee81260f53",
 	8: "00838aba5a29230b4315ac23",
-	9: "78581a09b014bbbe38b0864b",
+	9: "85979ce6e443a280a4584a01",
 }
 
 func TestNoRuleChangesWithoutANewVersion(t *testing.T) {
@@ -302,6 +302,9 @@ func (s *script) request(op meta.Op) *meta.Request {
 	if s.rules >= meta.Rules8 {
 		s.addRules8(r)
 	}
+	if s.rules >= meta.Rules9 {
+		s.addRules9(r)
+	}
 	return r
 }
 
@@ -323,5 +326,19 @@ func (s *script) addRules8(r *meta.Request) {
 		r.Flags |= rarely(s, 2, meta.Arrivals)
 	case meta.OpUsage:
 		r.Flags |= rarely(s, 2, meta.WithHistory)
+	}
+}
+
+func (s *script) addRules9(r *meta.Request) {
+	switch r.Op {
+	case meta.OpStat:
+		r.Flags |= rarely(s, 2, meta.WithHistory)
+	case meta.OpRename:
+		r.Flags |= rarely(s, 3, meta.Hidden|meta.NoReplace)
+	case meta.OpSetUsage:
+		if s.IntN(2) == 0 {
+			r.Flags |= meta.Relative
+			r.Start, r.Length = s.Uint64N(100), s.Uint64N(100)
+		}
 	}
 }

@@ -31,6 +31,7 @@ const (
 	openedPart
 	duePart
 	standInPart
+	touchedPart
 )
 
 // Two of the states of a vault's member, of which closed is the last.
@@ -47,7 +48,7 @@ type node struct {
 	largeCount, largeBytes        uint64
 	holdNumber, pins, account     uint64
 	overwritten, filled           uint64
-	opened                        int64
+	opened, touched               int64
 
 	member      bool
 	sinceMillis uint64
@@ -124,6 +125,7 @@ func (n *node) encode() encoder {
 	add(openedPart, n.opened != 0, parts.int(n.opened))
 	add(duePart, n.dueMillis != 0, parts.uint(n.dueMillis))
 	add(standInPart, n.isStandIn, parts)
+	add(touchedPart, n.touched != 0, parts.int(n.touched))
 
 	head := make(encoder, 0, 64+len(parts)).byte(byte(n.Type))
 	head = head.uint(bits, n.Inode, n.Version-n.Inode, uint64(n.Mode), uint64(n.UID), uint64(n.GID), n.Size)
@@ -146,7 +148,7 @@ func decodeNode(value []byte) (n node) {
 	n.Ctime = d.int()
 	n.Mtime = n.Ctime + d.int()
 	n.Atime = n.Ctime + d.int()
-	for bit := uint64(1); bit <= standInPart; bit <<= 1 {
+	for bit := uint64(1); bit <= touchedPart; bit <<= 1 {
 		n.decodePart(parts&bit, d)
 	}
 	return n
@@ -211,13 +213,15 @@ func (n *node) decodePart(part uint64, d *decoder) {
 		n.dueMillis = d.uint()
 	case standInPart:
 		n.isStandIn = true
+	case touchedPart:
+		n.touched = d.int()
 	}
 }
 
 // inRange reports whether every field has a value that the rules allow it.
 func (n *node) inRange() bool {
 	known := n.Type >= meta.TypeFile && n.Type <= meta.TypeBlockDevice && n.state <= closedState && n.anchor.draft <= 1 &&
-		(n.opened == 0 || n.isDirectory()) && max(n.RetainMode, n.DefaultMode, n.vault.Mode) <= meta.Compliance
+		(n.opened == 0 || n.isDirectory()) && (n.touched == 0 || n.Type == meta.TypeFile) && max(n.RetainMode, n.DefaultMode, n.vault.Mode) <= meta.Compliance
 	fitting := (n.dueMillis == 0 || n.state == fixedState && !n.isDirectory()) && (!n.isStandIn || n.member && n.Type == meta.TypeFile)
 	bounded := n.Mode <= 0o7777 && n.Size <= math.MaxInt64 && len(n.Locator) <= meta.MaxLocator && len(n.Text) <= meta.MaxPath &&
 		n.links <= meta.MaxLinks && n.smallBytes() <= meta.SmallXattrBytes && n.largeCount <= uint64(meta.MaxXattrs-len(n.SmallXattrs))

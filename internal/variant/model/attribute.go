@@ -181,6 +181,12 @@ func (r *request) withAttributes(i *inode) node {
 	case r.given(setsContents):
 		n.mtime = r.now
 	}
+	switch {
+	case r.given(setsContents):
+		n.touched = 0
+	case r.given(meta.SetMtime|meta.SetMtimeNow) && n.kind == meta.TypeFile && !r.isBeforeVersion9():
+		n.touched = r.now
+	}
 	return n
 }
 

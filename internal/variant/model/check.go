@@ -2,7 +2,9 @@ package model
 
 import (
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 
 	"ledgerline/meta"
 )
@@ -74,6 +76,11 @@ func (c *Checker) Check(m *Machine) error {
 	}
 	c.locked = a.locked
 	return a.problem
+}
+
+// Forget is for the path of a hidden entry that has been given another.
+func (c *Checker) Forget(top string) {
+	maps.DeleteFunc(c.locked, func(path string, _ lockedFile) bool { return strings.HasPrefix(path+"/", top+"/") })
 }
 
 func (a *audit) require(holds bool, format string, args ...any) {
@@ -201,6 +208,7 @@ func (a *audit) checkNode(i *inode) {
 	a.require(i.opened == 0 || i.isDirectory() && !a.isVersion7(), "inode %d has the part opened", i.number)
 	a.require(i.due == 0 || i.isMemberFile() && i.state == fixed && !a.isBeforeVersion9(), "inode %d has the part due", i.number)
 	a.require(!i.isStandIn || i.member && i.kind == meta.TypeFile && !a.isBeforeVersion9(), "inode %d has the part stand-in", i.number)
+	a.require(i.touched == 0 || i.kind == meta.TypeFile && !a.isBeforeVersion9(), "inode %d has the part touched", i.number)
 	a.checkLargeXattrs(&i.node)
 	figures := a.figures[a.accountOfInode(i)]
 	figures.bytes += int64(i.charge())

@@ -26,7 +26,7 @@ type node struct {
 	account               uint64
 	lastPinned            uint64 // equals firstPinned if its part is absent
 	overwritten, filled   uint64
-	opened                int64
+	opened, touched       int64
 	due                   uint64
 	isStandIn             bool
 	membership
@@ -93,6 +93,7 @@ const (
 	openedPart
 	duePart
 	standInPart
+	touchedPart
 )
 
 func (n *node) isDirectory() bool  { return n.kind == meta.TypeDirectory }
@@ -202,6 +203,7 @@ func (n *node) encode() encoder {
 	parts.add(openedPart, n.opened != 0, func(e encoder) encoder { return e.int(n.opened) })
 	parts.addNumber(duePart, n.due)
 	parts.add(standInPart, n.isStandIn, func(e encoder) encoder { return e })
+	parts.add(touchedPart, n.touched != 0, func(e encoder) encoder { return e.int(n.touched) })
 
 	e := make(encoder, 0, 64).byte(byte(n.kind)).uint(parts.bits).uint(n.number).uint(n.version - n.number)
 	e = e.id(n.mode).id(n.uid).id(n.gid).uint(n.size).times(n)
@@ -281,6 +283,8 @@ func (n *node) decodePart(part uint64, d *decoder) {
 		n.due = d.uint()
 	case standInPart:
 		n.isStandIn = true
+	case touchedPart:
+		n.touched = d.int()
 	}
 }
 

@@ -177,14 +177,18 @@ func (r *request) setUsage() meta.Code {
 	if !found {
 		return meta.Invalid
 	}
+	files, bytes := int64(r.Files), int64(r.Size)
+	if r.flag(meta.Relative) {
+		files = r.raised(a.files, big.NewInt(files-int64(r.Start)))
+		bytes = r.raised(a.bytes, big.NewInt(bytes-int64(r.Length)))
+	}
 	if subject.number != meta.Root {
 		rest, _ := r.account(meta.Root)
-		rest.files = r.offset(rest.files, a.files, int64(r.Files))
-		rest.bytes = r.offset(rest.bytes, a.bytes, int64(r.Size))
+		rest.files = r.offset(rest.files, a.files, files)
+		rest.bytes = r.offset(rest.bytes, a.bytes, bytes)
 		r.put(key(accountTable, meta.Root), rest.encode())
 	}
-	a.files = int64(r.Files)
-	a.bytes = int64(r.Size)
+	a.files, a.bytes = files, bytes
 	r.put(key(accountTable, subject.number), a.encode())
 	return meta.OK
 }

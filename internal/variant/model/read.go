@@ -8,10 +8,14 @@ import (
 
 func (r *request) stat() meta.Code {
 	subject, code := r.subject()
-	if code == meta.OK {
-		r.replyAttr(subject)
+	if code != meta.OK {
+		return code
 	}
-	return code
+	r.replyAttr(subject)
+	if r.flag(meta.WithHistory) && !r.isBeforeVersion9() {
+		r.reply = r.section(touchedTag).int(subject.touched)
+	}
+	return meta.OK
 }
 
 func (r *request) readlink() meta.Code {

@@ -136,7 +136,7 @@ func (r *request) checkRename(s, t *inode, target place) meta.Code {
 		return meta.CrossVolume
 	case r.checkTake(s) != meta.OK:
 		return r.checkTake(s)
-	case r.protectedFromMoving(s):
+	case r.protectedFromMoving(s) && !r.isHidden(s, target):
 		return meta.Retained
 	case t == nil && !r.may(writeBit, target.directory):
 		return meta.AccessDenied
@@ -164,6 +164,10 @@ func (r *request) checkRename(s, t *inode, target place) meta.Code {
 		return r.checkTerm(s)
 	}
 	return meta.OK
+}
+
+func (r *request) isHidden(s *inode, target place) bool {
+	return r.flag(meta.Hidden) && r.isOperator() && s.directory.number == meta.Root && target.directory.number == meta.Root
 }
 
 func (r *request) targetGuardFails(t *inode) bool {

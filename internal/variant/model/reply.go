@@ -31,6 +31,7 @@ const (
 	arrivalsTag
 	auditTag
 	pageTag
+	touchedTag
 )
 
 // The extras of attributes.

@@ -17,7 +17,7 @@ import (
 
 var flagNames = []string{
 	"Follow", "NoReplace", "Exchange", "MustExist", "Override", "Default", "Created", "Direct", "Heavy", "AndOpen", "AndSet", "WithXattrs", "WithDetails", "Abandon", "IfClosed", "Missed",
-	"Whole", "Resume", "AndRetain", "AndHold", "NoSymlinks", "NoLocator", "Stepwise", "WithHistory", "Arrivals",
+	"Whole", "Resume", "AndRetain", "AndHold", "NoSymlinks", "NoLocator", "Stepwise", "WithHistory", "Arrivals", "Hidden", "Relative",
 }
 
 // symbols names the values of the enumerations, from 1, or their bits, from
@@ -159,6 +159,9 @@ func describeReply(encoded []byte) string {
 	}
 	if r.History != nil {
 		lines = append(lines, "history "+describeFields(*r.History))
+	}
+	if r.Touched != nil {
+		lines = append(lines, "touched "+time.Duration(*r.Touched).String())
 	}
 	if r.Audit != nil {
 		lines = append(lines, describeAudit(*r.Audit)...)

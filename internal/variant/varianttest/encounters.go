@@ -41,6 +41,10 @@ var encountersOf = map[meta.Rules]encounters{
 		"a settled deposit":                           {"Hold OK", "Retain OK", "SetAttr+Override OK"},
 	},
 	meta.Rules9: {
+		"a touched file":                     {"Stat+WithHistory OK", "SetAttr OK", "Rename OK", "Link OK", "Unlink OK"},
+		"a top-level vault":                  {"Rename+Hidden OK", "Rename+Hidden RETAINED"},
+		"a top-level entry that cannot move": {"Rename+Hidden OK", "Rename+Hidden RETAINED"},
+
 		"a stand-in": {"SetAttr OK", "SetAttr+Abandon OK", "Close OK"},
 		"an empty part of mode 0 that is no stand-in":  {"SetAttr OK"},
 		"a period that only its due keeps":             {"Stat OK", "Unlink RETAINED", "Retain OK", "Retain RETAINED", "Retain+Override OK"},
@@ -50,7 +54,7 @@ var encountersOf = map[meta.Rules]encounters{
 		anything: {
 			"Create+Abandon OK", "Mknod+Abandon OK", "Symlink+Abandon OK", "Mkdir+Abandon OK", "Create+NoSymlinks LOOP", "Rename+NoSymlinks LOOP",
 			"Rename+Whole VERSION_MISMATCH", "Rename+Whole NOT_PERMITTED", "Rename+AndRetain NOT_PERMITTED", "Rename+AndHold NOT_PERMITTED",
-			"Rename+AndRetain INVALID", "Rename+AndRetain NEEDS_HEAVY", "Nonce STALE_REQUEST",
+			"Rename+AndRetain INVALID", "Rename+AndRetain NEEDS_HEAVY", "Nonce STALE_REQUEST", "SetUsage+Relative OK",
 		},
 		"a directory":                    {"Rename+Whole INVALID", "Rename+AndHold INVALID", "SetAttr+Override RETAINED"},
 		"a plain deposit":                {"SetAttr+Whole OK", "SetAttr+Abandon OK", "Close+Whole OK", "Rename+Whole OK", "Rename+AndRetain OK", "Rename+AndRetain RETAINED"},

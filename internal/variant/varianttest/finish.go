@@ -13,7 +13,7 @@ var depositProfile = profile{
 	name:    "deposits",
 	weights: map[meta.Op]int{meta.OpHold: 0, meta.OpRetain: 2, meta.OpMakeVault: 0},
 	setUp:   func(g *generator) { g.mkdirs("a", "b") },
-	stories: []func(*generator){wholeDeposit, wholeDeposit, namedDeposit, namedDeposit, namedDeposit, reclassified, openedDirectory, standIn},
+	stories: []func(*generator){wholeDeposit, wholeDeposit, namedDeposit, namedDeposit, namedDeposit, reclassified, openedDirectory, standIn, touchedFile, hiddenEntry},
 
 	storyEvery: 8, longestRound: 10, breadth: 30, anchorEvery: 2, oddNameEvery: 50,
 }
@@ -293,4 +293,37 @@ func openedDirectory(g *generator) {
 	directory.ToAt, directory.ToPath = pick(g, directory.At, g.anyDirectory()), g.freshName()
 	g.as(root, directory)
 	g.as(root, meta.Request{Op: meta.OpUsage, At: inode, Flags: g.known(meta.WithHistory | pick(g, 0, meta.WithDetails))})
+}
+
+// touchedFile gives a file its mtime with and without a save, and then changes it in other ways.
+func touchedFile(g *generator) {
+	file := meta.Request{Op: pick(g, meta.OpCreate, meta.OpCreate, meta.OpCreate, meta.OpMkdir), At: pick(g, g.anyDirectory(), g.anyVault()), Path: g.freshName(), Mode: 0o666}
+	g.as(alice, file)
+	for range 1 + g.IntN(4) {
+		file.Op, file.Mtime = meta.OpSetAttr, g.rig.next.WallTime-g.Int64N(2)
+		file.Set = pick(g, 0, meta.SetMtime, meta.SetMtime, meta.SetMtimeNow) | pick(g, 0, 0, 0, meta.SetContent, meta.SetSize, meta.SetMode)
+		g.as(pick(g, alice, alice, bob), file)
+	}
+	file.Op, file.ToAt, file.ToPath = pick(g, meta.OpRename, meta.OpLink, meta.OpUnlink, meta.OpStat), file.At, g.freshName()
+	g.as(alice, file)
+	g.as(bob, meta.Request{Op: meta.OpStat, At: file.At, Path: pick(g, file.Path, file.ToPath), Flags: meta.WithHistory})
+}
+
+// hiddenEntry locks a top-level entry, or a file in it, and renames that with the flag Hidden.
+func hiddenEntry(g *generator) {
+	top, other := g.freshName(), g.freshName()
+	g.as(alice, meta.Request{Op: pick(g, meta.OpMkdir, meta.OpMkdir, meta.OpMkdir, meta.OpCreate), Path: top, Mode: 0o777})
+	lock := meta.Request{Op: pick(g, meta.OpMakeVault, meta.OpHold, meta.OpRetain), Path: top, Name: "b", RetainMode: meta.Compliance, Until: g.rig.next.WallTime + 1e9, Period: 1, TTL: 10}
+	if g.oneIn(2) {
+		lock.Path += "/inner"
+		g.as(alice, meta.Request{Op: pick(g, meta.OpMkdir, meta.OpCreate), Path: lock.Path, Mode: 0o777})
+	}
+	g.as(root, lock)
+	for range 2 {
+		g.as(pick(g, root, root, super), meta.Request{
+			Op: meta.OpRename, Flags: meta.Hidden | meta.NoReplace, Path: pick(g, top, top, top, lock.Path), ToAt: pick(g, 0, 0, 0, g.anyDirectory()), ToPath: other,
+		})
+	}
+	g.as(alice, meta.Request{Op: meta.OpCreate, Path: other + "/later"})
+	g.as(root, meta.Request{Op: meta.OpUnhold, Path: other + lock.Path[len(top):], Name: "b"})
 }

@@ -108,6 +108,9 @@ var bugs = []bug{
 	{"the oldest arrival is not listed", "limits/arrivals", "arrival.go", "<= meta.KeptArrivals {", "< meta.KeptArrivals {"},
 	{"the purge follows without bound", "limits/purge_of_trash", "trash.go", "min(max(rise, 0), meta.PurgeFollows)", "max(rise, 0)"},
 
+	{"a save leaves the time of a touch", "random/deposits", "attribute.go", "n.touched = 0", ""},
+	{"the superuser moves what is hidden", "random/deposits", "rename.go", "r.flag(meta.Hidden) && r.isOperator()", "r.flag(meta.Hidden) && r.isSuperuser()"},
+
 	// Cache leases.
 	{"a link does not disturb its subject", "random/caches", "create.go", "r.disturb(subject)", ""},
 	{"a directory moves beneath its cache lease", "random/caches", "inode.go", "r.disturb(i)", ""},

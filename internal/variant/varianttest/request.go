@@ -117,6 +117,12 @@ func (g *generator) chooseFlags(r *meta.Request) {
 			r.Flags |= f.flag
 		}
 	}
+	if g.rig.next.Rules >= meta.Rules9 {
+		r.Flags |= pick(g, 0, meta.Relative)
+		if r.Op != meta.OpRename { // hiddenEntry has those
+			r.Flags |= pick(g, 0, meta.Hidden)
+		}
+	}
 	if r.Flags&meta.Whole != 0 {
 		r.Flags &^= meta.Abandon
 	}
@@ -219,6 +225,9 @@ func (g *generator) fitArguments(call *meta.Call, subject *meta.Attr) {
 	case meta.OpSetQuota, meta.OpSetUsage:
 		r.Size = pick(g, 0, 0, r.Size, 1<<50)
 		r.Files |= pick[uint64](g, 0, 0, 0, 0, meta.AwaitingMark, meta.AwaitingMark-1) << 56
+		if r.Op == meta.OpSetUsage && r.Flags&meta.Relative != 0 {
+			r.Start, r.Length = pick(g, 0, r.Files, g.Uint64N(30), math.MaxInt64), pick(g, 0, r.Size, g.Uint64N(1000), math.MaxInt64)
+		}
 		if subject.Inode == meta.Root && r.Op == meta.OpSetQuota && !g.oneIn(4) {
 			r.Files = 0
 			r.Size = 0

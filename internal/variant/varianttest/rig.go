@@ -127,6 +127,9 @@ func (r *rig) add(call meta.Call) []byte {
 	}
 	r.begun.round.Writes = append(r.begun.round.Writes, call)
 	reply := r.model.Write(&call)
+	if call.Op == meta.OpRename && call.Flags&meta.Hidden != 0 && meta.Code(reply[0]) == meta.OK {
+		r.checker.Forget("/" + call.Path)
+	}
 	if r.observe != nil {
 		r.observe(&call, reply)
 	}
