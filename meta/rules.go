@@ -30,7 +30,7 @@ const (
 // r uses. Under older ones it is answered Invalid and leaves no retry record,
 // just as a program that cannot decode it would answer.
 func (r *Request) Needs() Rules {
-	if r.Op >= OpAudit {
+	if r.Op >= OpAudit || r.Flags >= Hidden {
 		return Rules9
 	}
 	return OldestRules
