@@ -53,6 +53,13 @@ var settings = []struct {
 
 	{meta.SetSize | meta.SetContent | meta.SetMtime, func(r *request, f *found) { f.mtime = r.newMtime(f) }},
 	{meta.SetMtimeNow, func(r *request, f *found) { f.mtime = r.now }},
+
+	{meta.SetMtime | meta.SetMtimeNow, func(r *request, f *found) {
+		if f.kind == meta.TypeFile && underRules9(r, f) {
+			f.touched = r.now
+		}
+	}},
+	{meta.SetSize | meta.SetContent, func(_ *request, f *found) { f.touched = 0 }},
 }
 
 // modeFinishes says that SetMode makes a part plain. Older rules have no mark, and go by what the file looks like.

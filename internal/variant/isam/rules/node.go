@@ -59,6 +59,8 @@ type node struct {
 	opened int64
 	// due is the lease time at which the vault's period of a fixed file ends (§11).
 	due uint64
+	// touched is when a regular file was given its mtime, unless a save gave it (§8).
+	touched int64
 }
 
 // anchor is what protects the paths of locks outside vaults (§11).
@@ -120,6 +122,7 @@ const (
 	openedPart
 	duePart
 	standInPart
+	touchedPart
 )
 
 func (n *node) isDirectory() bool { return n.kind == meta.TypeDirectory }
@@ -208,6 +211,8 @@ func (n *node) decodePart(part uint64, r *field.Reader) {
 		n.due = r.Uint()
 	case standInPart:
 		n.isStandIn = true
+	case touchedPart:
+		n.touched = r.Int()
 	}
 }
 
@@ -240,7 +245,8 @@ func (n *node) parts() uint64 {
 		bit(filledPart, n.filled != 0) |
 		bit(openedPart, n.opened != 0) |
 		bit(duePart, n.due != 0) |
-		bit(standInPart, n.isStandIn)
+		bit(standInPart, n.isStandIn) |
+		bit(touchedPart, n.touched != 0)
 }
 
 func (n *node) encode(w *field.Writer) {
@@ -313,6 +319,8 @@ func (n *node) encodePart(part uint64, w *field.Writer) {
 		w.Int(n.opened)
 	case duePart:
 		w.Uint(n.due)
+	case touchedPart:
+		w.Int(n.touched)
 	}
 }
 

@@ -141,6 +141,9 @@ var (
 // namesWholeFile has the flags by which a Rename also finishes or locks a file (§8).
 var namesWholeFile = flag(meta.Whole | meta.AndRetain | meta.AndHold)
 
+// isHidden is for an entry of the root to which an operator gives a path (§8).
+var isHidden = all(flag(meta.Hidden), byOperator, not(crosses), func(_ *request, f *found) bool { return f.parent == meta.Root })
+
 // askForPins ends the reply about a lock whose other paths Pin has yet to protect.
 var askForPins = steps{moreSection, firstParentSection}
 
@@ -180,7 +183,7 @@ var operations = [meta.LastOp + 1]operation{
 	meta.OpStat: {
 		find:   steps{theSubject},
 		refuse: subject,
-		reply:  steps{attrSection},
+		reply:  steps{attrSection, only(all(flag(meta.WithHistory), underRules9), touchedSection)},
 	},
 	meta.OpReadlink: {
 		find:   steps{theSubject},
@@ -270,7 +273,7 @@ var operations = [meta.LastOp + 1]operation{
 			{either(accountsDiffer, vaultsDiffer), meta.CrossVolume},
 			{all(crosses, aMover(isVolume)), meta.CrossVolume},
 		}, mayNotTake, clauses{
-			{protectedFromMoving, meta.Retained},
+			{all(protectedFromMoving, not(isHidden)), meta.Retained},
 			{ofTarget(directoryIsClosed), meta.AccessDenied},
 		}, aboutTarget(where(exists, mayNotTake)), clauses{
 			{all(flag(meta.Exchange), ofTarget(protectedFromMoving)), meta.Retained},

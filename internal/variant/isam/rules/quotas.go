@@ -144,14 +144,19 @@ func setQuota(r *request) {
 
 func setUsage(r *request) {
 	account := r.live.Accounts.Get(r.subject.inode)
+	files, bytes := int64(r.call.Files), int64(r.call.Size)
+	if r.has(meta.Relative) {
+		files = moved(account.Files, r.call.Files, r.call.Start)
+		bytes = moved(account.Bytes, r.call.Size, r.call.Length)
+	}
 	if r.subject.inode != meta.Root {
 		rest := r.live.Accounts.Get(meta.Root)
-		rest.Files = recounted(rest.Files, account.Files, int64(r.call.Files))
-		rest.Bytes = recounted(rest.Bytes, account.Bytes, int64(r.call.Size))
+		rest.Files = recounted(rest.Files, account.Files, files)
+		rest.Bytes = recounted(rest.Bytes, account.Bytes, bytes)
 		r.live.Accounts.Set(meta.Root, rest)
 	}
-	account.Files = int64(r.call.Files)
-	account.Bytes = int64(r.call.Size)
+	account.Files = files
+	account.Bytes = bytes
 	r.live.Accounts.Set(r.subject.inode, account)
 }
 

@@ -34,6 +34,7 @@ const (
 	arrivalsTag
 	auditTag
 	pageTag
+	touchedTag
 )
 
 // The extras of attributes.
@@ -197,6 +198,8 @@ func historySection(r *request) {
 	w.Uint(r.subject.overwritten)
 	w.Int(r.gauge(meta.GaugeSwitched, 0))
 }
+
+func touchedSection(r *request) { r.section(touchedTag).Int(r.subject.touched) }
 
 func xattrValueSection(r *request) {
 	value := r.xattr.value
