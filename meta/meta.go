@@ -158,11 +158,11 @@ const (
 	AndSet      // Close: first set attributes through the handle
 	WithXattrs  // List: add each entry's small xattrs
 	WithDetails // Changes: add what each event's write did; Audit: add pages
-	Abandon     // SetAttr, or under Rules8 any write that makes or saves a file: it is only a part, so a vault must not lock it
-	IfClosed    // Unlink, Rename, or under Rules8 Open in a vault: fail if what would lose its name, or be written, is open for writing
+	Abandon     // any write that makes or saves a file, or a SetAttr of nothing: it is only a part, so a vault must not lock it
+	IfClosed    // Unlink, Rename, or Open in a vault: fail if what would lose its name, or be written, is open for writing
 )
 
-// These flags need Rules8. The bit before them is Missed.
+// The bit before these flags is Missed.
 const (
 	Whole       Flags = Missed << (iota + 1) // SetAttr, Rename: the deposit is finished, so a vault may lock it; a Rename gives its Size and Digest
 	Resume                                   // SetAttr of nothing, with Abandon: the writer goes on after it said Whole
@@ -171,10 +171,16 @@ const (
 	NoSymlinks                               // fail with Loop rather than follow a symlink
 	NoLocator                                // Stat, List: leave out locators, which hold the keys of blobs
 	Stepwise                                 // Hold, Retain: an operator accepts that very many paths are protected only after the lock shows
-	WithHistory                              // Usage: add the subject's History
+	WithHistory                              // Usage: add the subject's History; Stat, under Rules9: add Touched
 	Arrivals                                 // Moves: list every inode that was renamed or linked
+)
 
-	allFlags = (Arrivals<<1 - 1) &^ Missed
+// These flags need Rules9.
+const (
+	Hidden   Flags = Arrivals << (iota + 1) // Rename: no path leads to this top-level entry, so an operator may give it one although it is locked
+	Relative                                // SetUsage: the count is of a state whose figures were Start and Length
+
+	allFlags = (Relative<<1 - 1) &^ Missed
 )
 
 // Set says which attributes a SetAttr gives.

@@ -53,6 +53,13 @@ var settings = []struct {
 
 	{meta.SetSize | meta.SetContent | meta.SetMtime, func(r *request, f *found) { f.mtime = r.newMtime(f) }},
 	{meta.SetMtimeNow, func(r *request, f *found) { f.mtime = r.now }},
+
+	{meta.SetMtime | meta.SetMtimeNow, func(r *request, f *found) {
+		if f.kind == meta.TypeFile && underRules9(r, f) {
+			f.touched = r.now
+		}
+	}},
+	{meta.SetSize | meta.SetContent, func(_ *request, f *found) { f.touched = 0 }},
 }
 
 // modeFinishes says that SetMode makes a part plain. Older rules have no mark, and go by what the file looks like.
@@ -60,7 +67,7 @@ func modeFinishes(r *request, f *found) bool {
 	if underRules9(r, f) {
 		return f.isStandIn
 	}
-	return f.mode == 0 && (f.size == 0 && f.digest == nil || !underRules8(r, f))
+	return f.mode == 0 && f.size == 0 && f.digest == nil
 }
 
 // newMtime lets a writer who is not the owner give only a time at which it could have written.
@@ -93,14 +100,14 @@ func draftAttributes(r *request) {
 	if size == 0 && f.size != 0 && f.isMember && isUnderHold(r, f) {
 		f.filled = r.number
 	}
-	if f.isDirectory() && f.mayAdmitMoreThan(owners) && underRules8(r, f) {
+	if f.isDirectory() && f.mayAdmitMoreThan(owners) {
 		f.opened = r.now
 	}
 }
 
 // reclassifies says that an operator changes only who may read a locked file.
 func reclassifies(r *request, f *found) bool {
-	asks := overrides(r, f) && r.call.Set&^(meta.SetMode|meta.SetGID) == 0 && underRules8(r, f)
+	asks := overrides(r, f) && r.call.Set&^(meta.SetMode|meta.SetGID) == 0
 	return asks && !f.isDirectory() && !isAbandoned(r, f) && protectedFromChange(r, f)
 }
 
