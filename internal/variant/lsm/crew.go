@@ -22,7 +22,7 @@ const (
 // crew runs the calls of a plan so that their reads of the disk go out together. Each call runs on
 // a coroutine. One that needs the disk is set aside, and when no call is left to start, all their reads are made as one batch.
 type crew struct {
-	reader variant.Reader
+	source lsm.Source
 	mu     sync.Mutex
 	// shifts has all that were ever needed at once. Nearby only suggests one that this processor may still have in its cache.
 	shifts  []*shift
@@ -94,7 +94,7 @@ func (c *crew) run(t task, from, to int) error {
 	}
 	for resumed := 0; resumed < len(s.waiting); {
 		s.made, s.wanted = s.wanted, s.made[:0]
-		s.readErr = c.reader.Read(s.made)
+		s.readErr = c.source.Read(s.made)
 		for _, w := range s.waiting[resumed:] {
 			resumed++
 			s.resume(w)

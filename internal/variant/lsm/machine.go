@@ -37,7 +37,7 @@ func start(s *store.Store, options variant.Options, leaseTime uint64, now time.D
 	history.Live().Wheel.Restart(leaseTime)
 	var seed [32]byte
 	cryptorand.Read(seed[:])
-	m := &machine{history: history, crew: &crew{reader: options.Reader}, entropy: rand.NewChaCha8(seed), leaseTime: leaseTime, appliedAt: now, purgedAt: now}
+	m := &machine{history: history, crew: &crew{source: s.Source()}, entropy: rand.NewChaCha8(seed), leaseTime: leaseTime, appliedAt: now, purgedAt: now}
 	return m, nil
 }
 

@@ -25,9 +25,9 @@ func (r *reading) readAhead(c *cursor, block int) {
 	buffer := r.disk.borrow(pages)
 	coming := &comingWindow{buffer: buffer, pages: (*buffer)[:pages*pageBytes], stop: stop, done: make(chan error, 1)}
 	c.coming = coming
-	reader := r.disk.reader
+	source := r.disk.Source()
 	go func() {
-		coming.done <- readAll(reader, []variant.Read{{File: t.file, Offset: offset, Into: coming.pages}})
+		coming.done <- readAll(source, []variant.Read{{File: t.file, Offset: offset, Into: coming.pages}})
 	}()
 }
 

@@ -67,7 +67,7 @@ func (t *Tree) newReading(source Source, end []byte) *reading {
 	r.disk = t.disk
 	r.source = source
 	if source == nil {
-		r.source = t.disk.reader
+		r.source = t.disk.Source()
 	}
 	r.end = end
 	return r

@@ -21,7 +21,7 @@ type Source interface {
 // Disk is what the trees of one folder share.
 type Disk struct {
 	dir    string
-	reader variant.Reader
+	files  descriptors
 	writer variant.Writer
 	phase  float64
 	// syncFile is a field so that a test can learn what would outlast a power cut.
@@ -39,19 +39,24 @@ type Disk struct {
 
 // NewDisk returns the disk of a store's folder.
 func NewDisk(options variant.Options, filterBytes, blockBytes int64) *Disk {
-	d := &Disk{dir: options.Dir, reader: options.Reader, writer: options.Writer, phase: options.Phase, syncFile: (*os.File).Sync}
+	d := &Disk{dir: options.Dir, writer: options.Writer, phase: options.Phase, syncFile: (*os.File).Sync}
+	d.files.reader = options.Reader
+	d.files.room.Store(descriptorShare())
 	d.pressure.shares = map[*Tree]float64{}
 	d.filterRoom.Store(filterBytes)
 	d.blockRoom.Store(blockBytes)
 	return d
 }
 
+// Source returns what every other Source must pass its reads on to.
+func (d *Disk) Source() Source { return &d.files }
+
 // borrow returns aligned memory of at least so many pages.
 func (d *Disk) borrow(pages int) *[]byte {
 	class := bits.Len(uint(pages - 1))
 	buffer, pooled := d.buffers[class].Get().(*[]byte)
 	if !pooled {
-		buffer = new(d.reader.Buffer(1 << class))
+		buffer = new(d.files.reader.Buffer(1 << class))
 	}
 	return buffer
 }

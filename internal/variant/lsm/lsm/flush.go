@@ -97,9 +97,7 @@ func (t *Tree) flush() error {
 		tables = append(tables, written...)
 	}
 	if err != nil {
-		for _, table := range tables {
-			t.detach(table)
-		}
+		t.detachAll(tables)
 		return err
 	}
 	t.mu.Lock()
@@ -109,6 +107,7 @@ func (t *Tree) flush() error {
 	}
 	t.flushed = mark
 	t.mu.Unlock()
+	signal(t.unjoined)
 	return t.save()
 }
 

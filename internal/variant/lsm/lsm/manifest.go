@@ -148,21 +148,21 @@ func (t *Tree) openRuns(in layout.Reader) (named map[string]bool, err error) {
 			t.lastNumber.Store(max(t.lastNumber.Load(), listed[i].number))
 		}
 		var tables []*table
-		tables, err = t.openTables(listed, len(in.Rest) == 0)
+		tables, err = t.openTables(listed)
 		v.runs = append(v.runs, newRuns(tables, floor, false)...)
 	}
 	return named, err
 }
 
 // openTables keeps the disk busy with many trailers at once. It returns the tables that it has opened even after an error.
-func (t *Tree) openTables(listed []entry, isOldest bool) ([]*table, error) {
+func (t *Tree) openTables(listed []entry) ([]*table, error) {
 	const atOnce = 16
 	tables := make([]*table, len(listed))
 	var group errgroup.Group
 	group.SetLimit(atOnce)
 	for i := range listed {
 		group.Go(func() (err error) {
-			tables[i], err = t.openTable(listed[i], isOldest)
+			tables[i], err = t.openTable(listed[i])
 			return err
 		})
 	}

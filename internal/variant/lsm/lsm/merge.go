@@ -216,26 +216,38 @@ func (m *merge) step() error {
 	}
 	dropped := m.advance(written, next)
 	err = m.tree.save()
-	for _, table := range dropped {
-		if err == nil {
-			err = m.remove(table)
+	if err != nil {
+		return err
+	}
+	return m.tree.removeAll(dropped, m.rest)
+}
+
+func (t *Tree) removeAll(tables []*table, pace func(bytes int)) error {
+	for _, table := range tables {
+		err := t.remove(table, pace)
+		if err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }
 
 // remove deletes a table that no manifest names. A disk may stall while it is told of freed blocks, so the file
 // shrinks a step at a time, unless somebody is still reading it. Freeing is paced as a quarter of writing.
-func (m *merge) remove(table *table) error {
+func (t *Tree) remove(table *table, pace func(bytes int)) error {
 	const stepBytes, share = 1 << 20, 4
-	disk := m.tree.disk
-	path := m.tree.pathOf(tableName(table.number))
-	for size := table.bytes() - stepBytes; size > 0 && table.detached.Load() && !m.tree.isClosing(); size -= stepBytes {
+	err := table.file.pin()
+	if err != nil {
+		return err
+	}
+	disk := t.disk
+	path := t.pathOf(tableName(table.number))
+	for size := table.bytes() - stepBytes; size > 0 && table.detached.Load() && !t.isClosing(); size -= stepBytes {
 		err := disk.writer.InTurn(func() error { return errors.Join(os.Truncate(path, size), disk.syncPath(path)) })
 		if err != nil {
 			return err
 		}
-		m.rest(stepBytes / share)
+		pace(stepBytes / share)
 	}
 	return disk.writer.InTurn(func() error { return os.Remove(path) })
 }
@@ -248,7 +260,7 @@ func (m *merge) untouched() *table {
 	switch {
 	case bytes.Compare(lowest.floor, first.first()) > 0, slices.ContainsFunc(m.inputs, overlaps):
 		return nil
-	case first.filterBits != m.tree.filterBits(m.target), first.deletions > 0, first.bytes() < m.tree.options.TableBytes/2:
+	case first.filterBits != m.tree.filterBits(m.target), first.deletions > 0, first.bytes() < m.tree.tableBytes()/2:
 		return nil
 	}
 	return first

@@ -71,6 +71,11 @@ func (t *Tree) paceFlush(bytes int) {
 	}
 }
 
+// paceJoin keeps ahead of the loads.
+func (t *Tree) paceJoin(bytes int) {
+	t.sleep(t.joinBudget.spend(bytes, max(leastFlushRate, flushFactor*t.loads.rate())))
+}
+
 // rest keeps all the merges of a tree to one rate, which rises with the number of runs, unless flushes may soon have to wait for them.
 func (m *merge) rest(bytes int) {
 	t := m.tree

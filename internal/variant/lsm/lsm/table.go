@@ -2,7 +2,6 @@ package lsm
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -32,7 +31,7 @@ type table struct {
 	blocks     []extent
 	slabs      [][]byte
 	blockBytes int64
-	file       variant.File
+	file       *handle
 	kept       atomic.Pointer[keptBlocks]
 	// lastSound describes the file as it was when it was last known to be sound.
 	lastSound atomic.Pointer[fs.FileInfo]
@@ -177,16 +176,14 @@ func (t *Tree) pathOf(name string) string { return filepath.Join(t.disk.dir, t.o
 
 // attach opens a table's file for reading.
 func (t *Tree) attach(table *table) (err error) {
-	table.file, err = t.disk.reader.Open(filepath.Join(t.options.Folder, tableName(table.number)))
-	if errors.Is(err, fs.ErrNotExist) {
-		return damage("%v", err)
-	}
+	table.file, err = t.disk.files.attach(filepath.Join(t.options.Folder, tableName(table.number)))
 	return err
 }
 
-// keepFilter counts a table's filter against the room for them. A table of the oldest run does without if there is none, at the cost of a read for each missing key.
-func (t *Tree) keepFilter(table *table, isOldest bool) {
-	if isOldest && t.disk.filterRoom.Load() < int64(len(table.filter)) {
+// keepFilter counts a table's filter against the room for them. One that was written for the oldest run, as
+// loaded ones are wherever they lie, does without if there is none, at the cost of a read for each missing key.
+func (t *Tree) keepFilter(table *table) {
+	if table.filterBits == t.options.FilterBits && t.disk.filterRoom.Load() < int64(len(table.filter)) {
 		table.filter = nil
 	}
 	t.disk.filterRoom.Add(-int64(len(table.filter)))
@@ -202,7 +199,13 @@ func (t *Tree) detach(table *table) {
 	}
 }
 
-func (t *Tree) openTable(listed entry, isOldest bool) (*table, error) {
+func (t *Tree) detachAll(tables []*table) {
+	for _, table := range tables {
+		t.detach(table)
+	}
+}
+
+func (t *Tree) openTable(listed entry) (*table, error) {
 	opened := &table{entry: listed}
 	path := t.pathOf(tableName(listed.number))
 	found, err := os.Stat(path)
@@ -217,7 +220,7 @@ func (t *Tree) openTable(listed entry, isOldest bool) (*table, error) {
 	buffer := t.disk.borrow(int(listed.trailerPages))
 	defer t.disk.giveBack(buffer)
 	trailer := (*buffer)[:int(listed.trailerPages)*pageBytes]
-	err = readAll(t.disk.reader, []variant.Read{{File: opened.file, Offset: opened.bytes(), Into: trailer}})
+	err = readAll(t.disk.Source(), []variant.Read{{File: opened.file, Offset: opened.bytes(), Into: trailer}})
 	if err == nil {
 		err = opened.checkTrailer(trailer, path)
 	}
@@ -226,6 +229,6 @@ func (t *Tree) openTable(listed entry, isOldest bool) (*table, error) {
 		return nil, err
 	}
 	opened.parseTrailer(trailer)
-	t.keepFilter(opened, isOldest)
+	t.keepFilter(opened)
 	return opened, nil
 }

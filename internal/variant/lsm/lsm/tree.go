@@ -35,7 +35,9 @@ type Options struct {
 	HasNodes bool
 	// The runs in memory are flushed at about MemoryBytes and SparePercent of the room that filters leave. A writer waits at twice that.
 	MemoryBytes, SparePercent int64
-	TableBytes                int64
+	// TableBytes is the size of a full table while the tree is small. Past SmallTables of under half the full size, those are joined.
+	TableBytes  int64
+	SmallTables int
 }
 
 // Tree is an ordered set of records. One goroutine at a time may write, and any number may read meanwhile.
@@ -72,17 +74,18 @@ type Tree struct {
 	// flushBegan is nil unless a flush is under way.
 	flushBegan atomic.Pointer[time.Time]
 
-	intake                   intake
-	flushBudget, mergeBudget budget
+	// intake measures checkpoints, and loads the loaded tables.
+	intake, loads                        intake
+	flushBudget, mergeBudget, joinBudget budget
 	// awaited counts the calls of Flush that are under way.
 	awaited atomic.Int64
 
 	// syncing has an item for each loaded table that is being synced.
 	syncing chan struct{}
-	// Each write leaves an item in untidy and in unflushed, unless there is one.
-	untidy, unflushed chan struct{}
-	closing           chan struct{}
-	background        sync.WaitGroup
+	// Each write leaves an item in untidy and in unflushed, unless there is one. Each loaded table and each flush leaves one in unjoined.
+	untidy, unflushed, unjoined chan struct{}
+	closing                     chan struct{}
+	background                  sync.WaitGroup
 }
 
 // Open opens or creates a tree. It starts no work until it is written to.
@@ -90,6 +93,7 @@ func Open(disk *Disk, options Options) (*Tree, error) {
 	t := &Tree{disk: disk, options: options, syncing: make(chan struct{}, mostSyncing), closing: make(chan struct{})}
 	t.untidy = make(chan struct{}, 1)
 	t.unflushed = make(chan struct{}, 1)
+	t.unjoined = make(chan struct{}, 1)
 	t.merged.L = &t.mu
 	t.current.Store(new(version))
 	t.current.Load().holders.Store(1)
@@ -103,6 +107,7 @@ func Open(disk *Disk, options Options) (*Tree, error) {
 	t.named.Store(new(t.current.Load().stored()))
 	t.background.Go(t.keepTidy)
 	t.background.Go(t.keepFlushed)
+	t.background.Go(t.keepJoined)
 	return t, nil
 }
 
@@ -112,9 +117,7 @@ func (t *Tree) Close() {
 	close(t.closing)
 	t.background.Wait()
 	for _, r := range t.current.Load().runs {
-		for _, table := range r.tables {
-			t.detach(table)
-		}
+		t.detachAll(r.tables)
 	}
 }
 
@@ -208,6 +211,8 @@ func (t *Tree) Load(records record.Batch) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.ingest(tables[0])
+	t.loads.add(tables[0].bytes())
+	signal(t.unjoined)
 	t.startMerges()
 	return t.failure
 }

@@ -30,13 +30,17 @@ type rig struct {
 	writer     variant.Writer
 	syncFile   func(*os.File) error
 	filterRoom int64
-	tree       *Tree
-	checkpoint uint64
-	truth      map[string][]byte
+	// descriptors is how many files the tree may keep open.
+	descriptors int64
+	smallTables int
+	tableBytes  int64
+	tree        *Tree
+	checkpoint  uint64
+	truth       map[string][]byte
 }
 
 func newRig(t *testing.T, seed uint64) *rig {
-	r := &rig{T: t, Rand: rand.New(rand.NewPCG(seed, 1)), dir: t.TempDir(), filterRoom: 1 << 30, truth: map[string][]byte{}}
+	r := &rig{T: t, Rand: rand.New(rand.NewPCG(seed, 1)), dir: t.TempDir(), filterRoom: 1 << 30, descriptors: 8, smallTables: 1 << 30, tableBytes: 48 << 10, truth: map[string][]byte{}}
 	r.reader = pagecache.New(r.dir)
 	r.writer = background.Alone()
 	r.syncFile = (*os.File).Sync
@@ -52,11 +56,14 @@ func (r *rig) check(err error) {
 	}
 }
 
-func (r *rig) open() (err error) {
-	disk := NewDisk(variant.Options{Dir: r.dir, Reader: r.reader, Writer: r.writer}, r.filterRoom, 40*pageBytes)
+func (r *rig) open() error { return r.openWith(r.reader) }
+
+func (r *rig) openWith(reader variant.Reader) (err error) {
+	disk := NewDisk(variant.Options{Dir: r.dir, Reader: reader, Writer: r.writer}, r.filterRoom, 40*pageBytes)
 	disk.KeepBlocks(true)
 	disk.syncFile = r.syncFile
-	r.tree, err = Open(disk, Options{Folder: "tree", FilterBits: 10, HasNodes: true, MemoryBytes: 256 << 10, TableBytes: 48 << 10})
+	disk.files.room.Store(r.descriptors)
+	r.tree, err = Open(disk, Options{Folder: "tree", FilterBits: 10, HasNodes: true, MemoryBytes: 256 << 10, TableBytes: r.tableBytes, SmallTables: r.smallTables})
 	return err
 }
 

@@ -100,9 +100,7 @@ func (t *Tree) release(v *version) {
 		if holders > 0 {
 			return
 		}
-		for _, table := range v.dropped {
-			t.detach(table)
-		}
+		t.detachAll(v.dropped)
 	}
 }
 

@@ -34,6 +34,8 @@ type target struct {
 	isOldest bool
 	// isLoaded says that the writer leaves the sync to the background.
 	isLoaded bool
+	// isWhole says that the table takes all that it is given, as one in memory does.
+	isWhole bool
 	// pace, unless nil, is told the size of each write to the file.
 	pace func(bytes int)
 }
@@ -52,8 +54,9 @@ func (t *Tree) filterBits(to target) int {
 type writer struct {
 	tree *Tree
 	target
-	table *table
-	err   error
+	table     *table
+	fullBytes int64
+	err       error
 
 	encoder
 	hashes []uint64
@@ -72,6 +75,7 @@ func (t *Tree) newWriter(to target) *writer {
 	w := writers.Get().(*writer)
 	*w = writer{tree: t, target: to, table: &table{filterBits: t.filterBits(to)}, encoder: w.encoder, hashes: w.hashes[:0], slab: w.slab[:0]}
 	w.reset()
+	w.fullBytes = t.tableBytes()
 	w.packs = t.options.HasNodes && !to.inMemory
 	return w
 }
@@ -202,7 +206,7 @@ func (w *writer) drain() {
 }
 
 func (w *writer) isFull() bool {
-	return !w.inMemory && (w.table.bytes() >= w.tree.options.TableBytes || len(w.hashes) >= maxHashes)
+	return !w.inMemory && !w.isWhole && (w.table.bytes() >= w.fullBytes || len(w.hashes) >= maxHashes)
 }
 
 // finish ends the use of the writer. It returns the table, open and unless it is loaded synced, or nil if there were no records.
@@ -243,7 +247,7 @@ func (w *writer) finish(err error) (*table, error) {
 	if err != nil {
 		return nil, err
 	}
-	w.tree.keepFilter(t, w.isOldest)
+	w.tree.keepFilter(t)
 	return t, nil
 }
 

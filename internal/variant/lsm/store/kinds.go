@@ -47,13 +47,15 @@ const (
 )
 
 func (k *kind) options(memoryBytes int64) lsm.Options {
-	const mostTableBytes = 64 << 20
+	// A store of a gigabyte or two is not written twice for the sake of fewer files.
+	const smallTables = 512
 	return lsm.Options{
 		Folder:       k.folder,
 		FilterBits:   k.filterBits,
 		HasNodes:     k.hasNodes,
 		MemoryBytes:  memoryBytes / k.memoryShare,
 		SparePercent: k.sparePercent,
-		TableBytes:   min(memoryBytes/tableShare, mostTableBytes),
+		TableBytes:   min(memoryBytes/tableShare, lsm.MostTableBytes),
+		SmallTables:  smallTables,
 	}
 }

@@ -95,6 +95,9 @@ func (s *Store) preload() error {
 	return errors.Join(liveErr, directoriesErr, s.trash.open(s.engineOf[layout.Trash].Tree))
 }
 
+// Source returns what any other source must pass its reads on to.
+func (s *Store) Source() lsm.Source { return s.disk.Source() }
+
 // Marks implements variant.Store.
 func (s *Store) Marks() (oldest, newest uint64) {
 	oldest = ^uint64(0)
