@@ -91,8 +91,11 @@ type leader struct {
 	roundDue bool
 	// copied is set once it has sent the executors a copy of the state. It first commits
 	// a round, so that a leader whose log they refute sends none.
-	copied         bool
-	copiedSettings settings
+	copied               bool
+	copiedSettings       settings
+	copyLacksRevocations bool
+	// toldRevoked is the list of the last History, or nil if a gateway may have missed that.
+	toldRevoked []string
 
 	// holders are those whose reports the tally counts.
 	holders    [wire.SeatCount]*wire.Seat
@@ -253,6 +256,9 @@ func (l *leader) link(peer *node.Peer, up bool) {
 	if peer.Kind == node.Executor {
 		delete(l.feeds, peer.ID)
 	}
+	if peer.Kind == node.Gateway {
+		l.toldRevoked = nil
+	}
 	if up {
 		l.announce(peer.Kind == node.Gateway)
 	}
@@ -327,8 +333,10 @@ func (l *leader) committed(round *wire.Round, delivery *wire.Delivery) {
 	c := round.Control
 	began := !l.copied || l.state.Era().GetBegan() == round.WallTime // after a leap, the era begins a round later
 	l.answerOrders(len(c.GetOrders()))
-	if !l.copied || changesStateCopy(c) || l.settings() != l.copiedSettings {
-		l.copied, l.copiedSettings = true, l.settings()
+	// A copy has the whole list. Until a checkpoint takes a revocation in, the journals have it.
+	l.copyLacksRevocations = l.copyLacksRevocations || len(c.GetRevoke()) > 0
+	if !l.copied || changesStateCopy(c) || l.settings() != l.copiedSettings || l.copyLacksRevocations && c.GetCertify() != nil {
+		l.copied, l.copiedSettings, l.copyLacksRevocations = true, l.settings(), false
 		l.sendStateCopy(l.cell.Executors...)
 	}
 	if changed := began || len(c.GetEjections())+len(c.GetRestorations())+len(c.GetRevoke()) > 0; changed || c.ChangesSeats() {

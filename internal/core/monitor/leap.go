@@ -40,7 +40,7 @@ func (l *leader) unmendedLeap() int64 {
 }
 
 func (l *leader) lastLeapIsMended() bool {
-	return l.state.LeaptAt == 0 || slices.Contains(l.state.Revoked, revocation.ForwardsMended(l.cell.Name, l.state.LeaptAt))
+	return l.state.LeaptAt == 0 || l.state.Revocations().Has(revocation.ForwardsMended(l.cell.Name, l.state.LeaptAt))
 }
 
 // leapIsLossless is as in wire.Round, for the leap that is owed.

@@ -8,6 +8,7 @@ import (
 
 	"ledgerline/internal/core/revocation"
 	"ledgerline/internal/core/wire"
+	"ledgerline/meta"
 )
 
 // Only gateways know who calls. So the leader admits no bundle whose gateway went by
@@ -25,6 +26,22 @@ func (l *leader) recallWaiting(round *wire.Round) {
 	}
 }
 
+// tellHistory sends the gateways only the new revocations, if they have had the others and can add to them.
+func (l *leader) tellHistory(gateways []string) {
+	told := l.toldRevoked
+	l.toldRevoked = append(slices.Clip(l.state.Revoked), l.owed...)
+	extends := len(told) > 0 && revocation.Extends(l.toldRevoked, told)
+	ejections, eras := slices.Clone(l.state.Ejections), slices.Clone(l.state.Eras)
+	for _, gateway := range gateways {
+		history := &wire.History{Ejections: ejections, Eras: eras, Revoked: slices.Clip(l.toldRevoked)}
+		// The release that brought rules 9 is the first that can.
+		if peer := l.census.Of(gateway).Peer; extends && peer != nil && peer.LastRules >= meta.Rules9 {
+			history.Revoked, history.AddedTo = history.Revoked[len(told):], revocation.Edition(told)
+		}
+		l.env.Send(gateway, &wire.Message{Body: &wire.Message_History{History: history}})
+	}
+}
+
 // bars reports whether this monitor objects to the certificate with which an order was given.
 // Unless it leads, its own log may lack a revocation, so it heeds those of its peers too.
 func (m *Monitor) bars(command *wire.Command) bool {
@@ -33,10 +50,9 @@ func (m *Monitor) bars(command *wire.Command) bool {
 		return expired // the order is a gateway's own
 	}
 	var revoked revocation.List
-	revoked.Add(m.state.Revoked...)
 	revoked.Add(m.owed...)
 	if m.leader == nil {
-		revoked.Add(m.loggedRevocations()...)
+		revoked.Add(m.unappliedRevocations()...)
 	}
 	// A leader that waits for an admission may have an old log as well.
 	if command.Kind == wire.Command_ADMIT {
@@ -44,12 +60,12 @@ func (m *Monitor) bars(command *wire.Command) bool {
 			revoked.Add(peer.revoked...)
 		}
 	}
-	return expired || revoked.Bars(revocation.Bearer{Serial: command.Issuer, Name: command.IssuerName, Issued: command.IssuerIssued})
+	issuer := revocation.Bearer{Serial: command.Issuer, Name: command.IssuerName, Issued: command.IssuerIssued}
+	return expired || revoked.Bars(issuer) || m.state.Revocations().Bars(issuer)
 }
 
-// loggedRevocations include those that are not applied: a power cut can come before a follower hears that they were committed.
-func (m *Monitor) loggedRevocations() []string {
-	revoked := slices.Clip(m.state.Revoked)
+// unappliedRevocations count too: a power cut can come before a follower hears that they were committed.
+func (m *Monitor) unappliedRevocations() (revoked []string) {
 	for _, encoded := range roundsAfter(m.replica.storage, m.applied.Index) {
 		round := new(wire.Round)
 		err := proto.Unmarshal(encoded, round)
@@ -62,7 +78,7 @@ func (m *Monitor) loggedRevocations() []string {
 
 // revocationsFor returns what a Standing tells of them.
 func (m *Monitor) revocationsFor(inquiry *wire.Inquiry) []string {
-	revoked := m.loggedRevocations()
+	revoked := append(slices.Clip(m.state.Revoked), m.unappliedRevocations()...)
 	if inquiry.Revocations == 0 || inquiry.Revocations == revocation.Edition(revoked) {
 		return nil
 	}

@@ -7,9 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/revocation"
 	"ledgerline/internal/core/wire"
+	"ledgerline/internal/lab/nodetest"
+	"ledgerline/meta"
 )
 
 func TestAnAdministratorWhoFillsTheListCanStillBeRevokedAndUndoesNothing(t *testing.T) {
@@ -118,5 +122,41 @@ func TestAnAdmissionsRevocationsAreInItsFirstRound(t *testing.T) {
 				t.Errorf("after a word to %s, the list is %q and the view %v", informed, c.history.Revoked, c.view)
 			}
 		}
+	}
+}
+
+func TestARevocationSendsNobodyTheWholeList(t *testing.T) {
+	c := newCell(t)
+	c.gatewayRules = meta.Rules9
+	c.orderRevoked("first")
+	c.run(node.Second)
+	leader := c.monitor(c.view.Leader)
+	var entries, copies int
+	leader.env.OnSend = func(letter nodetest.Letter) {
+		entries += len(letter.GetHistory().GetRevoked())
+		if letter.To == "a1" && letter.GetStateCopy() != nil {
+			copies++
+		}
+	}
+	const revocations = 50
+	certified := c.view.Certified
+	for serial := range revocations {
+		c.orderRevoked(fmt.Sprint(serial))
+		c.run(1)
+	}
+	c.run(node.Second)
+	if entries != revocations || c.history.AddedTo == 0 {
+		t.Errorf("the gateway was sent %d entries for %d", entries, revocations)
+	}
+	kept := new(wire.State)
+	err := proto.Unmarshal(c.executor("a1").kept.State, kept)
+	if err != nil || len(kept.Revoked) != revocations+1 || copies > int(c.view.Certified-certified) {
+		t.Errorf("the last of %d copies in %d checkpoints has %d entries: %v", copies, c.view.Certified-certified, len(kept.Revoked), err)
+	}
+
+	leader.Link(gateway, true)
+	c.run(1)
+	if len(c.history.Revoked) != revocations+1 || c.history.AddedTo != 0 {
+		t.Errorf("a new link is told %v", c.history)
 	}
 }

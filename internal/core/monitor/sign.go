@@ -29,9 +29,10 @@ func (l *leader) signCertificate(c *wire.Certificate) {
 	}
 }
 
-// changesStateCopy reports whether a control entry does more than move checkpoints along.
+// changesStateCopy reports whether a control entry does more than move checkpoints along and revoke.
 func changesStateCopy(c *wire.Control) bool {
 	routine := &wire.Control{Certify: c.GetCertify(), Cut: c.GetCut(), Audit: c.GetAudit(), Trim: c.GetTrim(), Forget: c.GetForget(), Agreed: c.GetAgreed(), Audited: c.GetAudited()}
+	routine.Revoke = c.GetRevoke()
 	return c != nil && proto.Size(c) > proto.Size(routine)
 }
 

@@ -40,19 +40,11 @@ func (l *leader) announce(withHistory bool) {
 	l.describeRules(view)
 	l.describePace(view)
 	viewed := &wire.Message{Body: &wire.Message_View{View: view}}
-	history := &wire.Message{Body: &wire.Message_History{History: &wire.History{
-		Ejections: slices.Clone(l.state.Ejections), Revoked: append(slices.Clip(l.state.Revoked), l.owed...),
-	}}}
+	gateways := slices.DeleteFunc(slices.Clone(l.cell.Gateways), l.lacksRules)
 	if withHistory {
-		history.GetHistory().Eras = slices.Clone(l.state.Eras)
+		l.tellHistory(gateways)
 	}
-	for _, gateway := range l.cell.Gateways {
-		if l.lacksRules(gateway) {
-			continue
-		}
-		if withHistory {
-			l.env.Send(gateway, history)
-		}
+	for _, gateway := range gateways {
 		l.env.Send(gateway, viewed)
 	}
 	for _, executor := range l.cell.Executors {

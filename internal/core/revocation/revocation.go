@@ -75,36 +75,6 @@ func Until(entry string, expires int64) []string {
 	return []string{Lapse(entry, expiry), entry}
 }
 
-// Forget returns the entries that still matter at a cell's time, which never goes back.
-// It forgets only when room is getting short, since a time that is wrong can revive a certificate.
-func Forget(entries []string, now time.Time) []string {
-	if len(entries) < MaxEntries/2 {
-		return entries
-	}
-	// Of an entry's times the latest counts, or whoever revoked it again with an early one would undo the revocation.
-	latest := map[string]int64{}
-	for _, entry := range entries {
-		subject, expiry, isLapse := strings.Cut(entry, "@")
-		if !isLapse {
-			continue
-		}
-		seconds, err := strconv.ParseInt(expiry, 10, 64)
-		if err == nil {
-			latest[subject] = max(latest[subject], seconds)
-		}
-	}
-	lapsed := func(entry string) bool {
-		subject, _, _ := strings.Cut(entry, "@")
-		seconds, lapses := latest[subject]
-		return lapses && seconds < now.Unix()
-	}
-	if !slices.ContainsFunc(entries, lapsed) {
-		return entries
-	}
-	// Messages that are on their way may share the old list.
-	return slices.DeleteFunc(slices.Clone(entries), lapsed)
-}
-
 // Edition tells a list from what it was before its last change, which appended an entry. It is never 0.
 func Edition(entries []string) uint32 {
 	if len(entries) == 0 {

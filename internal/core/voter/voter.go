@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"ledgerline/internal/core/flow"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/revocation"
@@ -247,8 +249,7 @@ func (v *Voter) Receive(from *node.Peer, m *wire.Message) {
 	case *wire.Message_View:
 		v.see(body.View)
 	case *wire.Message_History:
-		v.told[from.ID] = body.History
-		v.adoptHistory()
+		v.hearHistory(from.ID, body.History)
 	case *wire.Message_Refusal:
 		v.refused(from.ID, body.Refusal)
 	case *wire.Message_Ping:
@@ -291,6 +292,19 @@ func (v *Voter) see(view *wire.View) {
 	if wasLost || view.Term != old.GetTerm() {
 		v.meetLeader()
 	}
+}
+
+// hearHistory leaves out one that adds to what this gateway has not heard. The link is then new, and the whole is on its way.
+func (v *Voter) hearHistory(from string, history *wire.History) {
+	known := v.told[from].GetRevoked()
+	switch history.AddedTo {
+	case 0:
+		v.told[from] = history
+	case revocation.Edition(known):
+		v.told[from] = proto.CloneOf(history)
+		v.told[from].Revoked = append(known, history.Revoked...)
+	}
+	v.adoptHistory()
 }
 
 // adoptHistory takes the history of the monitor whose view this gateway goes by, once that has told one.

@@ -8506,7 +8506,9 @@ type History struct {
 	// As in State. It precedes a gateway's first view.
 	Revoked []string `protobuf:"bytes,2,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	// As in State. It is sent again when one begins.
-	Eras          []*Era `protobuf:"bytes,540,rep,name=eras,proto3" json:"eras,omitempty"`
+	Eras []*Era `protobuf:"bytes,540,rep,name=eras,proto3" json:"eras,omitempty"`
+	// Unless 0, revoked has only what follows the list of the sender's last History, which had this revocation.Edition.
+	AddedTo       uint32 `protobuf:"fixed32,1810,opt,name=added_to,json=addedTo,proto3" json:"added_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8560,6 +8562,13 @@ func (x *History) GetEras() []*Era {
 		return x.Eras
 	}
 	return nil
+}
+
+func (x *History) GetAddedTo() uint32 {
+	if x != nil {
+		return x.AddedTo
+	}
+	return 0
 }
 
 // Command is an administrator's order, which a gateway passes on.
@@ -10015,11 +10024,12 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\n" +
 	"REBUILDING\x10\x06B\n" +
 	"\n" +
-	"\b_held_at\"\x87\x01\n" +
+	"\b_held_at\"\xa3\x01\n" +
 	"\aHistory\x127\n" +
 	"\tejections\x18\x01 \x03(\v2\x19.ledgerline.wire.EjectionR\tejections\x12\x18\n" +
 	"\arevoked\x18\x02 \x03(\tR\arevoked\x12)\n" +
-	"\x04eras\x18\x9c\x04 \x03(\v2\x14.ledgerline.wire.EraR\x04eras\"\x95\x05\n" +
+	"\x04eras\x18\x9c\x04 \x03(\v2\x14.ledgerline.wire.EraR\x04eras\x12\x1a\n" +
+	"\badded_to\x18\x92\x0e \x01(\aR\aaddedTo\"\x95\x05\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1d.ledgerline.wire.Command.KindR\x04kind\x12\x1a\n" +

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"ledgerline/internal/core/node"
-	"ledgerline/internal/core/revocation"
 	"ledgerline/internal/core/wire"
 )
 
@@ -104,10 +103,10 @@ func (c *Control) lapsedOrders() (alarms []string) {
 }
 
 func (c *Control) revoke(command *wire.Command) error {
-	added, err := revocation.Order(slices.Concat(c.state.Revoked, c.next.Revoke), command.Serial, command.IssuerName)
+	added, err := c.state.Revocations().Order(c.next.Revoke, command.Serial, command.IssuerName)
 	if err != nil {
 		// What has expired goes with the next entry, and takes no room.
-		added, err = revocation.Order(slices.Concat(c.state.StillRevoked(), c.next.Revoke), command.Serial, command.IssuerName)
+		added, err = c.stillRevoked.Follow(c.state.StillRevoked()).Order(c.next.Revoke, command.Serial, command.IssuerName)
 	}
 	c.next.Revoke = append(c.next.Revoke, added...)
 	return err

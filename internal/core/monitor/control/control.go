@@ -14,6 +14,7 @@ import (
 	"ledgerline/internal/core/monitor/seating"
 	"ledgerline/internal/core/monitor/state"
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/revocation"
 	"ledgerline/internal/core/wire"
 )
 
@@ -36,6 +37,8 @@ type Control struct {
 	next *wire.Control
 	// threeHeldAt is when three variants last claimed the current state.
 	threeHeldAt node.Ticks
+	// stillRevoked indexes the list as it would be without what has expired.
+	stillRevoked revocation.Index
 }
 
 // New returns the control for the state as it is now. The state stays the

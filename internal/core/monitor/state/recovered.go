@@ -29,7 +29,7 @@ func (s *State) Copy() *wire.State {
 // with empty seats. The log goes on with the old one's rounds, through the given one.
 func Recovered(kept *wire.State, certificates []*wire.Certificate, through, recoveredAt uint64) *State {
 	last := certificates[len(certificates)-1]
-	s := &State{proto.CloneOf(kept)}
+	s := &State{State: proto.CloneOf(kept)}
 	s.Round = last.Round
 	s.Hash = last.Hash
 	s.WallTime = last.WallTime
@@ -87,6 +87,6 @@ func (s *State) inForce(c *wire.Control) *wire.Control {
 	c.Forget = 0
 	c.Trusted = nil
 	c.Retire = ""
-	c.Revoke = slices.DeleteFunc(c.Revoke, func(serial string) bool { return slices.Contains(s.Revoked, serial) })
+	c.Revoke = slices.DeleteFunc(c.Revoke, s.Revocations().Has)
 	return c
 }

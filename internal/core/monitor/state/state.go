@@ -24,6 +24,7 @@ const maxEjections = 100
 // ejection is replaced and never changed, so messages may point to them.
 type State struct {
 	*wire.State
+	revocations revocation.Index
 }
 
 // genesisRules govern no round. They never change, so that a blank monitor of any release begins as its peers did.
@@ -41,7 +42,7 @@ func Genesis() *State {
 	for range wire.SeatCount + 1 {
 		s.Seats = append(s.Seats, new(wire.Seat))
 	}
-	return &State{s}
+	return &State{State: s}
 }
 
 // First is a cell's state before round 1: Genesis, unless its executors start on a backup.
@@ -56,9 +57,12 @@ func First(cell *node.Cell) *State {
 	return s
 }
 
+// Revocations returns the index of Revoked.
+func (s *State) Revocations() *revocation.Index { return s.revocations.Follow(s.Revoked) }
+
 // StillRevoked leaves out the revocations that can be forgotten.
 func (s *State) StillRevoked() []string {
-	return revocation.Forget(s.Revoked, time.Unix(0, s.WallTime))
+	return s.Revocations().Forget(time.Unix(0, s.WallTime))
 }
 
 // Forgotten is the oldest checkpoint that an executor can still catch up from.
