@@ -49,7 +49,7 @@ func (b *bench) expectRead(view variant.View, call meta.Call, want meta.Code) {
 func TestAReadFollowsTheClockOfItsView(t *testing.T) {
 	const second = int64(time.Second)
 	b := newBench(t)
-	b.viewAfter(meta.Rules7,
+	b.viewAfter(meta.Rules8,
 		meta.Request{Op: meta.OpMkdir, Path: "/vault"},
 		meta.Request{Op: meta.OpMakeVault, Path: "/vault", RetainMode: meta.Compliance, Period: 99, TTL: 1000},
 		meta.Request{Op: meta.OpCreate, Path: "/vault/file", Mode: 0o644},
@@ -57,8 +57,7 @@ func TestAReadFollowsTheClockOfItsView(t *testing.T) {
 	// The file settles after an outage, in which only wall time has passed.
 	b.leaseTime = 1000
 	b.wallTime = 50 * second
-	before, _ := b.viewAfter(meta.Rules7)
-	b.viewAfter(meta.Rules8)
+	before, _ := b.viewAfter(meta.Rules8)
 	b.wallTime = 200 * second
 	after, _ := b.viewAfter(meta.Rules8)
 	call := meta.Call{Request: meta.Request{Op: meta.OpStat, Path: "/vault/file"}}
@@ -107,5 +106,15 @@ func TestAFileIsSealedByTheRulesOfItsView(t *testing.T) {
 		if got != want {
 			t.Errorf("digest %x, want %x", got, want)
 		}
+	}
+}
+
+func TestAStatTellsOfATouchByTheRulesOfItsView(t *testing.T) {
+	b := newBench(t)
+	before, _ := b.viewAfter(meta.Rules8, meta.Request{Op: meta.OpCreate, Path: "/file"})
+	after, _ := b.viewAfter(meta.Rules9)
+	call := meta.Call{Request: meta.Request{Op: meta.OpStat, Path: "/file", Flags: meta.WithHistory}}
+	if b.read(before, call).Touched != nil || b.read(after, call).Touched == nil {
+		t.Error("want the section under rules 9, and only then")
 	}
 }

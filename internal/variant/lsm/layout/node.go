@@ -34,6 +34,7 @@ const (
 	HasOpened
 	HasDue
 	HasStandIn
+	HasTouched
 )
 
 // Access is what decides who may use an inode.
@@ -120,6 +121,8 @@ type Node struct {
 	Opened int64
 	// Due is the lease time at which the vault's period of a fixed file ends.
 	Due uint64
+	// Touched is the wall time at which a regular file was given its mtime, if no save gave it.
+	Touched int64
 }
 
 // SecondFor returns the field that says until when a directory is anchored in a mode other than 0.
@@ -288,6 +291,8 @@ func (n *Node) parsePart(part Parts, in *Reader) {
 		n.Due = in.Uint()
 	case HasStandIn:
 		n.IsStandIn = true
+	case HasTouched:
+		n.Touched = in.Int()
 	}
 }
 
@@ -329,7 +334,8 @@ func (n *Node) parts() Parts {
 		HasFilled.when(n.Filled != 0) |
 		HasOpened.when(n.Opened != 0) |
 		HasDue.when(n.Due != 0) |
-		HasStandIn.when(n.IsStandIn)
+		HasStandIn.when(n.IsStandIn) |
+		HasTouched.when(n.Touched != 0)
 }
 
 // Encode returns the node as a new value.
@@ -395,6 +401,8 @@ func (n *Node) appendPart(part Parts, out Writer) Writer {
 		return out.Uint(n.Due)
 	case HasStandIn:
 		return out
+	case HasTouched:
+		return out.Int(n.Touched)
 	}
 	return out.Uint(n.Account)
 }

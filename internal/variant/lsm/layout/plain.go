@@ -16,7 +16,7 @@ type PlainFile struct {
 	Parts                                                 Parts
 }
 
-const plainParts = HasDigest | HasLocator | HasSmallXattrs | HasPrefix | HasOverwritten
+const plainParts = HasDigest | HasLocator | HasSmallXattrs | HasPrefix | HasOverwritten | HasTouched
 
 // numberEnds has a bit for each of a value's first bytes, from the lowest, which is set if a uint could end there.
 type numberEnds uint64

@@ -99,14 +99,6 @@ func OutOf(quota Quota) Standing { return 1 << quota }
 // Overdrawn is the fact that a caller is no operator, and uses twice the retry units that its shares allow, or more.
 const Overdrawn Standing = 1 << quotas
 
-// Obey makes the quotas those of a version of the rules.
-func (t *Tables) Obey(rules meta.Rules) {
-	t.spareRetries = 0
-	if rules >= meta.Rules8 {
-		t.spareRetries = meta.SpareRetries
-	}
-}
-
 // Standing returns a caller's standing.
 func (t *Tables) Standing(claimant Claimant) Standing {
 	return t.standingOf(t.nameOrBlank(claimant.Name), claimant)
@@ -129,7 +121,7 @@ func (t *Tables) standingOf(n *name, claimant Claimant) (s Standing) {
 	if !claimant.Operator && uint64(n.use[RetryUnits]) >= 2*shares*meta.ShareRetries {
 		s |= Overdrawn
 	}
-	if t.total[RetryUnits] < t.spareRetries {
+	if t.total[RetryUnits] < meta.SpareRetries {
 		s &^= OutOf(RetryUnits) | Overdrawn
 	}
 	return s

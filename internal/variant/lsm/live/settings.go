@@ -30,7 +30,7 @@ type Settings struct {
 	LongestTerm uint64
 	// Leap is the same in every round of a machine, so reads may use it too.
 	Leap uint64
-	// SpanMillis, Room, Switched and SwitchedAt are the gauges of those names. The last two are the same in every view of rules 8.
+	// SpanMillis, Room, Switched and SwitchedAt are the gauges of those names. The last two are the same in every view.
 	SpanMillis uint64
 	Room       int64
 	Switched   int64

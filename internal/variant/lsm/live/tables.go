@@ -38,8 +38,6 @@ type Tables struct {
 	names    map[string]*name
 	total    use
 	cache    cacheIndex
-	// spareRetries is the total below which nobody lacks retry units.
-	spareRetries int
 	// arrivals has the records by slot, each under the lock of its stripe. Writes take the slots in turn, so they seldom wait for memory.
 	arrivals *[1 + meta.KeptArrivals][]byte
 

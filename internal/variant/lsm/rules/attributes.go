@@ -85,7 +85,7 @@ func (r *request) isPlaceholder(part *layout.Node) bool {
 	if r.hasRules9() {
 		return part.IsStandIn
 	}
-	return part.Mode == 0 && (!r.hasRules8() || part.Size == 0 && len(part.Digest) == 0)
+	return part.Mode == 0 && part.Size == 0 && len(part.Digest) == 0
 }
 
 // declaredState returns an inode's state once its writer has said whether it is whole (§8).
@@ -95,9 +95,6 @@ func (r *request) declaredState(i *inode) layout.MemberState {
 	}
 	byWriter := i.handle&meta.Write != 0
 	abandons := r.has(meta.Abandon)
-	if !r.hasRules8() {
-		abandons = abandons && byWriter && r.Op == meta.OpSetAttr && r.Set&resizing != meta.SetSize
-	}
 	switch {
 	case abandons && r.gives(resizing):
 		return layout.Abandoned
@@ -111,7 +108,7 @@ func (r *request) declaredState(i *inode) layout.MemberState {
 
 // mayReclassify reports whether the write changes only who may read a file, in the way that no lock forbids.
 func (r *request) mayReclassify(i *inode) bool {
-	return r.hasRules8() && r.overrides() && !i.IsDirectory() && !i.IsPart() && r.Set&^(meta.SetMode|meta.SetGID) == 0
+	return r.overrides() && !i.IsDirectory() && !i.IsPart() && r.Set&^(meta.SetMode|meta.SetGID) == 0
 }
 
 // reclassify is setAccess for a locked file. It fixes a deposit, which the stamp would otherwise unsettle.
@@ -123,13 +120,6 @@ func (r *request) reclassify(file *inode) {
 	if r.gives(meta.SetGID) && r.GID != file.GID {
 		file.GID = r.GID
 		file.Mode &^= setuid | setgid
-	}
-}
-
-// noteOpened notes that a directory may now let more users in.
-func (r *request) noteOpened(directory *layout.Node) {
-	if r.hasRules8() {
-		directory.Opened = r.Now
 	}
 }
 
@@ -181,7 +171,7 @@ func (r *request) setAccess(node *layout.Node) {
 		node.Mode &^= setuid
 	}
 	if node.IsDirectory() && (node.UID != old.UID || node.GID != old.GID || node.Mode&^old.Mode&groupAndOthers != 0) {
-		r.noteOpened(node)
+		node.Opened = r.Now
 	}
 }
 
@@ -199,6 +189,12 @@ func (r *request) setTimes(node *layout.Node, byOwner bool) {
 		node.Mtime = r.Mtime
 	case r.gives(resizing):
 		node.Mtime = r.Now
+	}
+	switch {
+	case r.gives(resizing):
+		node.Touched = 0
+	case r.gives(meta.SetMtime|meta.SetMtimeNow) && node.Type == meta.TypeFile && r.hasRules9():
+		node.Touched = r.Now
 	}
 }
 

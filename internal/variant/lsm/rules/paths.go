@@ -122,9 +122,6 @@ func (r *request) weighReach(i *inode) (found reach) {
 	if i.Links <= 1 || r.refused() {
 		return reach{}
 	}
-	if !r.hasRules8() {
-		return reach{isTooWide: true}
-	}
 	left := r.spread()
 	for parent := r.parentFrom(i, 0); parent != 0; parent = r.parentFrom(i, parent+1) {
 		var w way
@@ -153,7 +150,7 @@ func (r *request) spread() int {
 
 // refuseStepwise refuses a lock that would show before all its paths are protected, unless an operator accepts that.
 func (r *request) refuseStepwise(reach reach) {
-	r.refuse(meta.TooManyLinks, r.hasRules8() && reach.isTooWide && !(r.isOperator() && r.has(meta.Stepwise)))
+	r.refuse(meta.TooManyLinks, reach.isTooWide && !(r.isOperator() && r.has(meta.Stepwise)))
 }
 
 // replyOtherPaths ends a reply with where Pin is to go on, if the subject has other links.

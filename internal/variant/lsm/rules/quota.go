@@ -112,14 +112,17 @@ func (r *request) setUsage() {
 		return
 	}
 	account := layout.ParseAccount(value)
+	files, bytes := int64(r.Files), int64(r.Size)
+	if r.has(meta.Relative) {
+		files, bytes = layout.Moved(account.Files, r.Files, r.Start), layout.Moved(account.Bytes, r.Size, r.Length)
+	}
 	if subject.Inode != meta.Root {
 		rest := layout.ParseAccount(r.Get(layout.Accounts.Of(meta.Root)))
-		rest.Files = balanced(rest.Files, account.Files, int64(r.Files))
-		rest.Bytes = balanced(rest.Bytes, account.Bytes, int64(r.Size))
+		rest.Files = balanced(rest.Files, account.Files, files)
+		rest.Bytes = balanced(rest.Bytes, account.Bytes, bytes)
 		r.Put(layout.Accounts.Of(meta.Root), rest.Encode())
 	}
-	account.Files = int64(r.Files)
-	account.Bytes = int64(r.Size)
+	account.Files, account.Bytes = files, bytes
 	r.Put(key, account.Encode())
 	r.recordOrder(topicOf(subject))
 }

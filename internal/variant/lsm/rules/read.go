@@ -7,8 +7,13 @@ import (
 
 func (r *request) stat() {
 	subject := r.subject()
-	if subject != nil {
-		r.replyAttr(subject)
+	if subject == nil {
+		return
+	}
+	r.replyAttr(subject)
+	r.timed = r.timed || r.has(meta.WithHistory)
+	if r.has(meta.WithHistory) && r.hasRules9() {
+		r.reply = r.reply.Byte(touchedTag).Int(subject.Touched)
 	}
 }
 

@@ -34,6 +34,7 @@ const (
 	arrivalsTag
 	auditTag
 	pageTag
+	touchedTag
 )
 
 // The extras of attributes.

@@ -26,9 +26,6 @@ type Clock struct {
 // ClockOf returns a round's clock.
 func ClockOf(round *variant.Round) Clock { return Clock{round.WallTime, round.LeaseTime, round.Rules} }
 
-// hasRules8 is false where §19 says how version 7 differs.
-func (c Clock) hasRules8() bool { return c.Rules >= meta.Rules8 }
-
 // hasRules9 is false where §19 says how version 8 differs.
 func (c Clock) hasRules9() bool { return c.Rules >= meta.Rules9 }
 
@@ -37,7 +34,7 @@ type Outcome struct {
 	Reply []byte
 	// Numbered says that a write's number is in its reply or its records, so that they hold for that base only.
 	Numbered bool
-	// Timed says that the reply depends on the times or the rules, as it does if it asks whether a file has settled, is due or is sealed. No read depends on the clock otherwise.
+	// Timed says that the reply depends on the times or the rules, as it does if it asks whether a file has settled, is due, is sealed or was touched. No read depends on the clock otherwise.
 	Timed bool
 }
 

@@ -103,7 +103,7 @@ func (r *request) ends(file *inode) (first, last layout.Retention) {
 	first = firstEnd(file, terms)
 	settlesAt := file.Since + terms.SettleMillis
 	until, wasShortened := r.prolonged(first.Until, settlesAt+periodMillis(terms))
-	if r.hasRules8() && terms.Mode != 0 && wasShortened && !r.wasFreeAtSwitch(first.Until, settlesAt) {
+	if terms.Mode != 0 && wasShortened && !r.wasFreeAtSwitch(first.Until, settlesAt) {
 		return first, layout.Retention{Mode: terms.Mode, Until: until}
 	}
 	return first, first

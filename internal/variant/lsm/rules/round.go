@@ -33,9 +33,9 @@ var (
 	switchedAtKey = layout.Gauge{Kind: meta.GaugeSwitchedAt}.Key()
 )
 
-// NoteSwitch keeps the wall time and the lease time of the first round of rules 8 (§3).
+// NoteSwitch keeps the wall time and the lease time of the first round that finds none (§3).
 func NoteSwitch(tx *txn.Tx, clock Clock) {
-	if clock.hasRules8() && tx.Settings().Switched == 0 {
+	if tx.Settings().Switched == 0 {
 		tx.Put(switchedKey, layout.EncodeGauge(max(clock.Now, 1)))
 		tx.Put(switchedAtKey, layout.EncodeGauge(int64(clock.LeaseTime)))
 	}

@@ -67,7 +67,7 @@ func (r *request) open() {
 	r.refuse(meta.AccessDenied, barred && !(r.has(meta.Created) && r.owns(subject.Access) && !r.isSealed(subject)))
 	r.refuse(meta.IsDirectory, writes && subject.IsDirectory())
 	r.refuse(meta.Retained, writes && r.isProtectedFromChange(subject))
-	if r.hasRules8() && writes && subject.IsMember {
+	if writes && subject.IsMember {
 		r.refuseUnclosed(subject)
 	}
 	r.refuse(meta.NoSpace, r.isOutOf(live.Handles))

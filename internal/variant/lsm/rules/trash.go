@@ -100,10 +100,6 @@ var (
 
 // lapsedTrash has an allowance that follows what was put in the trash since the last purge (§13).
 func (p *purge) lapsedTrash() {
-	if !p.hasRules8() {
-		p.dropLapsed(meta.PurgeWork)
-		return
-	}
 	added := p.Gauge(recordsGauge) - p.Gauge(sweptGauge) + p.unseenTrash
 	p.dropLapsed(meta.PurgeWork + 2*int(min(max(added, 0), meta.PurgeFollows)))
 	p.Put(sweptGauge.Key(), layout.EncodeGauge(p.Gauge(recordsGauge)))

@@ -99,7 +99,7 @@ func (r *request) inherit(node *layout.Node, w way) {
 	if w.isInVault() {
 		node.IsMember = true
 		node.Since = r.LeaseTime
-		if r.makesPlaceholder() || r.hasRules8() && r.has(meta.Abandon) && !node.IsDirectory() {
+		if r.makesPlaceholder() || r.has(meta.Abandon) && !node.IsDirectory() {
 			node.State = layout.Abandoned
 			node.IsStandIn = r.hasRules9() && r.makesPlaceholder()
 		}
@@ -166,16 +166,9 @@ func (r *request) link() {
 	r.setLinks(file, file.Nlink()+1)
 	r.save(file)
 	r.attach(&file.Node, to)
-	r.arrive(file, to)
+	r.RecordArrival(file.Inode, to.way.directory())
 	r.announce(meta.EventCreated, file, to)
 	r.replyAttr(file)
-}
-
-// arrive records that Link or Rename gives an inode a place.
-func (r *request) arrive(i *inode, at place) {
-	if r.hasRules8() {
-		r.RecordArrival(i.Inode, at.way.directory())
-	}
 }
 
 // refuseTaking has the cases in which the caller may not take an entry.
@@ -280,7 +273,7 @@ func (r *request) rename() {
 		m.Prefix = 0
 		r.stamp(&m.Node)
 		if crosses && m.IsDirectory() {
-			r.noteOpened(&m.Node)
+			m.Opened = r.Now
 		}
 		r.finishFile(m.inode)
 		if r.isLogOn() {
@@ -300,7 +293,7 @@ func (r *request) rename() {
 		if crosses && m.IsDirectory() {
 			r.RecordMove(m.Inode)
 		}
-		r.arrive(m.inode, m.to)
+		r.RecordArrival(m.Inode, m.to.way.directory())
 	}
 }
 
@@ -347,7 +340,8 @@ func (r *request) refuseRename(moves []move, target *inode) {
 	r.refuse(meta.CrossVolume, r.charge.Account != r.accountAt(to) || sourceVault != targetVault)
 	r.refuse(meta.CrossVolume, crossing(func(m move) bool { return r.isVolume(m.inode) }))
 	r.refuseTaking(source)
-	r.refuse(meta.Retained, r.isProtectedFromMoving(source))
+	isHidden := r.has(meta.Hidden) && r.isOperator() && !crosses && to.directory() == meta.Root
+	r.refuse(meta.Retained, !isHidden && r.isProtectedFromMoving(source))
 	switch {
 	case target == nil:
 		r.refuse(meta.AccessDenied, !r.may(toWrite, to.last().Access))

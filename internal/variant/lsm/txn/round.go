@@ -27,7 +27,6 @@ type Round struct {
 func (h *History) Begin(next *variant.Round, pin Pin) *Round {
 	const usualChangesInWrite = 4
 	h.live.Lock()
-	h.live.Obey(next.Rules)
 	r := &Round{history: h, pin: pin, wallTime: next.WallTime}
 	r.Snapshot = Snapshot{Tick: h.Latest().Tick + 1, Round: next.Number, Audit: h.Latest().Audit}
 	r.changes = make([]*change, 0, usualChangesInWrite*len(next.Writes)+len(next.Decisions))
