@@ -184,7 +184,11 @@ func (c *cell) tellGateway(m *wire.Message) {
 	case *wire.Message_View:
 		c.view = body.View
 	case *wire.Message_History:
-		c.history = body.History
+		known := c.history.GetRevoked()
+		c.history = proto.CloneOf(body.History)
+		if c.history.AddedTo != 0 {
+			c.history.Revoked = append(known, c.history.Revoked...)
+		}
 	case *wire.Message_Refusal:
 		c.refusals = append(c.refusals, body.Refusal)
 	case *wire.Message_Outcome:

@@ -8,7 +8,6 @@ import (
 
 	"ledgerline/internal/core/revocation"
 	"ledgerline/internal/core/wire"
-	"ledgerline/meta"
 )
 
 // Only gateways know who calls. So the leader admits no bundle whose gateway went by
@@ -34,8 +33,8 @@ func (l *leader) tellHistory(gateways []string) {
 	ejections, eras := slices.Clone(l.state.Ejections), slices.Clone(l.state.Eras)
 	for _, gateway := range gateways {
 		history := &wire.History{Ejections: ejections, Eras: eras, Revoked: slices.Clip(l.toldRevoked)}
-		// The release that brought rules 9 is the first that can.
-		if peer := l.census.Of(gateway).Peer; extends && peer != nil && peer.LastRules >= meta.Rules9 {
+		// Only 0.7.0 has LastRules, and it cannot.
+		if known := l.census.Of(gateway); extends && known.Linked && known.Peer.LastRules == 0 {
 			history.Revoked, history.AddedTo = history.Revoked[len(told):], revocation.Edition(told)
 		}
 		l.env.Send(gateway, &wire.Message{Body: &wire.Message_History{History: history}})

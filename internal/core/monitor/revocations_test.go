@@ -127,7 +127,6 @@ func TestAnAdmissionsRevocationsAreInItsFirstRound(t *testing.T) {
 
 func TestARevocationSendsNobodyTheWholeList(t *testing.T) {
 	c := newCell(t)
-	c.gatewayRules = meta.Rules9
 	c.orderRevoked("first")
 	c.run(node.Second)
 	leader := c.monitor(c.view.Leader)
@@ -158,5 +157,19 @@ func TestARevocationSendsNobodyTheWholeList(t *testing.T) {
 	c.run(1)
 	if len(c.history.Revoked) != revocations+1 || c.history.AddedTo != 0 {
 		t.Errorf("a new link is told %v", c.history)
+	}
+}
+
+func TestAGatewayOfTheLastReleaseIsToldEveryRevocationEachTime(t *testing.T) {
+	c := newCell(t)
+	old := *gateway
+	old.LastRules = meta.NewestRules // so that it is served
+	c.monitor(c.view.Leader).Link(&old, true)
+	for _, serial := range []string{"11", "22", "33"} {
+		c.orderRevoked(serial)
+		c.run(node.Tenth)
+	}
+	if len(c.history.Revoked) != 3 || c.history.AddedTo != 0 {
+		t.Errorf("it is told %v", c.history)
 	}
 }
