@@ -13,8 +13,8 @@ import (
 
 const (
 	shelves = 1 << 16
-	// runKeys is the most keys that a scan has to look through unsorted.
-	runKeys = 512
+	// runKeys is the most keys in a run, and looseKeys the most that a scan looks through unsorted.
+	runKeys, looseKeys = 512, 16
 )
 
 // order sorts the keys that the history has added, so that a scan can find those that the store lacks.
@@ -45,7 +45,7 @@ type shelf struct {
 	tick atomic.Uint64
 }
 
-// run is runKeys changes in the order of their keys. None is later than tick.
+// run is up to runKeys changes in the order of their keys. None is later than tick.
 type run struct {
 	changes []added
 	tick    Tick
@@ -136,6 +136,19 @@ func (o *order) add(c *change) {
 	}
 }
 
+// tighten sorts the loose changes into the last run. Otherwise each of a round's calls by number would look through them all.
+func (s *shelf) tighten() {
+	for _, c := range s.loose {
+		if len(s.runs) == 0 || len(s.runs[len(s.runs)-1].changes) == runKeys {
+			s.runs = append(s.runs, run{})
+		}
+		last := &s.runs[len(s.runs)-1]
+		at, _ := slices.BinarySearchFunc(last.changes, c, byKey)
+		*last = run{slices.Insert(last.changes, at, c), c.tick}
+	}
+	s.loose = nil
+}
+
 // forget drops the changes through a tick, but for those that share a run with later ones.
 func (s *shelf) forget(through Tick) {
 	s.Lock()
@@ -169,11 +182,11 @@ func (s *shelf) from(key layout.Key, end *layout.Key, limit int, after Tick) []l
 	if end != nil {
 		first.end = addedOf(&change{effect: effect{key: *end}})
 	}
+	if len(s.loose) > looseKeys {
+		s.tighten()
+	}
 	for _, r := range s.runs {
-		at, _ := slices.BinarySearchFunc(r.changes, first.from, byKey)
-		for ; at < len(r.changes) && first.wants(r.changes[at]); at++ {
-			first.take(r.changes[at])
-		}
+		first.takeFrom(r.changes)
 	}
 	for _, c := range s.loose {
 		if first.wants(c) {
@@ -198,6 +211,20 @@ type firstKeys struct {
 
 func (f *firstKeys) wants(c added) bool {
 	return c.major == f.from.major && byKey(c, f.from) >= 0 && (f.end.change == nil || byKey(c, f.end) < 0)
+}
+
+// takeFrom takes what is wanted of a run. Names often come in order, and most runs then lie wholly on one side.
+func (f *firstKeys) takeFrom(changes []added) {
+	at := 0
+	if byKey(changes[len(changes)-1], f.from) < 0 {
+		return
+	}
+	if byKey(changes[0], f.from) < 0 {
+		at, _ = slices.BinarySearchFunc(changes, f.from, byKey)
+	}
+	for ; at < len(changes) && f.wants(changes[at]); at++ {
+		f.take(changes[at])
+	}
 }
 
 func (f *firstKeys) take(c added) {

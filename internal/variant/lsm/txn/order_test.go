@@ -49,7 +49,11 @@ func TestOrderMergesItsRuns(t *testing.T) {
 		if !slices.EqualFunc(got, want[:min(len(want), limit)], layout.Key.Equal) {
 			t.Fatalf("at tick %d, %d keys from %v after tick %d: %v", tick, limit, from, after, got)
 		}
-		runs := len(o.shelfOf(from).runs)
+		if loose := len(o.shelfOf(from).loose); loose > looseKeys {
+			t.Fatalf("at tick %d a scan looked through %d unsorted keys", tick, loose)
+		}
+		// The last run may be one that scans are still filling.
+		runs := len(o.shelfOf(from).runs) - 1
 		if runs > kept*keysInTick/runKeys+1 {
 			t.Fatalf("at tick %d the shelf still has %d runs", tick, runs)
 		}
