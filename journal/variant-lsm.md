@@ -435,6 +435,46 @@ Wrong guesses:
 Not built: a listing fetches a page of subdirectories and a page of files, and uses one page in all. On `rearrange` a quarter of the fetched records are subdirectories, so by estimate 3% could be saved.
 It also steps over one deletion for every two records.
 
+## A store of the full size
+
+Every load became a file, and every file stayed open ([SIZ8](bugs/SIZ8-lsm-ran-out-of-descriptors.md)).
+
+| Option | Verdict |
+|---|---|
+| Hold loads back until they fill a table | A resync has 40 lanes, so that is 2.5 GB of memory. Not built. |
+| Append each load to its neighbour's file | No second write. But each manifest would seal the open tables, so a slow resync would still leave small ones, and old stores would stay as they are. Not built. |
+| Only close idle files | Built, as the bound that always holds. Alone it leaves 800,000 files at 200 GB, each with a `stat` in every fourth `Apply` and in each save of the manifest. |
+| Join small neighbours | Built. A join claims no run, since loads would then go to newer ones. It gives up if a merge or a load has come between, and leaves the latest 256 tables alone, beside which the lanes are still working. |
+
+`BenchmarkLargeStore` with 1 GiB, one run each on three cores of a busy machine, with a warm page cache. It loads entries alone, about 56 bytes each, and opens the store at once. Descriptors were five more than files throughout.
+
+| Before → after | Files | MiB of heap | ms to open | s to fill |
+|---|---|---|---|---|
+| 1 million: import; resync in pieces of 4,000; absence | 25; 255; 13, both | 7.4; 7.6; 7.3, both | 7 to 14, both | 1.5; 2.2; 1.6 → 1.5; 2.4; 1.7 |
+| 10 million, import | 205 → 205 | 22 → 22 | 24 → 17 | 15 → 15 |
+| 10 million, resync | 2,505 → 648 | 24 → 22 | 72 → 31 | 21 → 30 |
+| 10 million, absence | 87 → 87 | 27 → 27 | 27 → 24 | 11 → 12 |
+| 100 million, import (5.5 GiB, in memory) | 750 | 162 | 209 | 129 |
+| 100 million, resync | 1,672 | 162 | 183 | 147 |
+| 100 million, absence | 405 | 197 | 73 | 100 |
+
+The old code was not run at 100 million, where it would have made 2,000 and 25,000 files. No store of 200 GB was made. By these figures it has 3,200 to 6,400 full tables and some hundreds of small ones in each tree.
+Its indexes take about 1.1 GB, which no setting bounds, and it opens by reading about 3.5 GB of them and of filters.
+
+A loaded table that lay above the oldest run kept its filter after a restart, room or no room. It now does without, as it did when it was loaded.
+
+## Calls by number beside many new links
+
+A scan looked through up to 511 of its shelf's new keys unsorted, and the backlinks of one directory tie on all but their names. A link by number did that in its plan, and again in the serial stage ([RN2](bugs/RN2-links-by-number.md)).
+A scan that finds over 16 now sorts them into the last run, and passes a run that lies on one side with two comparisons.
+
+| µs for a removal and a link in `BenchmarkQueueOfLinks`, three alternate runs on a busy machine | Before | After |
+|---|---|---|
+| Plans | 46; 51; 46 | 22; 23; 23 |
+| `Apply` | 41; 44; 41 | 26; 28; 29 |
+
+The earlier tests missed it because they counted reads and allocations, and stored each round at once.
+
 ## What still misses
 
 - Plans and reads on `rearrange` are as dear as they were. In a replay on busy cores, listings were 23% of a seat's time, lookups in the tree 10%, and walks 9%.
@@ -451,7 +491,7 @@ It also steps over one deletion for every two records.
 - A second run that has to fetch does so one record at a time. That happens when a round is guessed before an earlier one that moves a directory is known.
 - A table that somebody is still reading when its merge has passed it is freed at once.
 - The purge of the largest session took 2.5 ms in the one run on a busy machine since the trash came.
-- `Open` reads every index and filter, so its time grows with the store. It was timed at 40 million files only.
-- Each batch of a resync becomes a file, so small batches are slow.
+- `Open` reads every index and filter, so its time grows with the store. It was timed up to 100 million files.
+- Each batch of a resync becomes a file at first, so small batches are slow.
 - A purge steps over the deletions of a lapsed deadline, if a record before them was left and no merge has dropped them.
 - Nothing here was run for hours, or through a real power cut.
