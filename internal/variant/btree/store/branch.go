@@ -22,8 +22,8 @@ type branch struct {
 
 	// oldest is when the buffer took its first change.
 	oldest time.Time
-	// slot is its place on the wheel.
-	slot int
+	// slot is its slot on the wheel, and place its position there.
+	slot, place int
 	// isUnsaved says that the buffer has changes which the spool lacks. They all came after the checkpoint savedThrough.
 	isUnsaved    bool
 	savedThrough uint64

@@ -12,6 +12,8 @@ const (
 	// can all fall into one branch, maxLoadedBytes. So it does while all are over their limit by one of overflowParts.
 	maxBufferBytes, maxLoadedBytes = 256 << 20, 16 << 20
 	overflowParts                  = 4
+	// A plan that finds the buffers over their limit brings them under it by one of slackParts.
+	slackParts = 128
 	// A plan looks at about plannedBranches, but at each at least once in maxStride plans. That is
 	// a few seconds, and in so large a store most wait for minutes.
 	plannedBranches = 2048
@@ -49,12 +51,16 @@ func (t *Tree) noteGrowth(b *branch, bytes int64) {
 	}
 }
 
-// nextToPlan returns the swollen branches, and an even sample of the others that is another each time.
-func (t *Tree) nextToPlan() []*branch {
+// nextToPlan returns the swollen branches and, if it is wanted, an even sample of the others that is another each time.
+func (t *Tree) nextToPlan(wantsSample bool) []*branch {
+	branches := slices.Collect(maps.Keys(t.swollen))
+	if !wantsSample {
+		return branches
+	}
 	l := t.level.Load()
 	stride := min(1+l.count()/plannedBranches, maxStride)
 	t.plans++
-	branches := slices.Collect(maps.Keys(t.swollen))
+	t.sampledAt = t.applied
 	for b := range l.every(stride, t.plans%stride) {
 		if !t.swollen[b] {
 			branches = append(branches, b)
@@ -87,11 +93,15 @@ func (t *Tree) plan() (largestBytes int) {
 		excess -= t.due[i].contents.Load().buffer.memory()
 	}
 	for b := range t.swollen {
-		if b.hasLeft || !b.contents.Load().isSwollen() {
+		if !b.contents.Load().isSwollen() {
 			delete(t.swollen, b)
 		}
 	}
-	for _, b := range t.nextToPlan() {
+	// A sample takes time by the size of the store, which the small pieces of a resync must not pay for one by one.
+	if excess > 0 {
+		excess += t.bufferLimit() / slackParts
+	}
+	for _, b := range t.nextToPlan(excess > 0 || t.sampledAt != t.applied) {
 		if b.isOverread() {
 			t.wheel.add(b)
 		}
@@ -220,6 +230,7 @@ func (t *Tree) drainDue() {
 	defer t.mu.Unlock()
 	for len(t.due) > 0 && t.failure == nil {
 		b := t.due[0]
+		t.due[0] = nil
 		t.due = t.due[1:]
 		b.isDue = false
 		b.draining = true
@@ -262,6 +273,13 @@ func (t *Tree) rewrite(c *contents, kept int) ([]piece, error) {
 	return p.finish()
 }
 
+// dismiss lets go of a branch that has left the level. Its buffer is no longer counted, but must stay for those still reading it.
+func (t *Tree) dismiss(b *branch) {
+	b.hasLeft = true
+	t.wheel.remove(b)
+	delete(t.swollen, b)
+}
+
 // install gives a drained branch its new extents. The changes that came meanwhile stay buffered.
 func (t *Tree) install(d drain, pieces []piece) {
 	b := d.branch
@@ -300,12 +318,12 @@ func (t *Tree) install(d drain, pieces []piece) {
 		b.draining = false
 		b.isUnsaved = false
 		b.spooled = spooling{}
-		successors[0].hasLeft = true
+		t.dismiss(successors[0])
 		successors[0] = b
 		t.noteGrowth(b, 0)
 	} else {
 		t.level.Store(t.level.Load().replacing(b, successors...))
-		b.hasLeft = true
+		t.dismiss(b)
 	}
 	if d.kept == 0 {
 		b.patchReads.Store(0)

@@ -76,11 +76,13 @@ type Tree struct {
 	// due lists the branches to drain, in the order in which they became so.
 	due      []*branch
 	drainers int
-	// swollen has every branch that is, and some that were. plans counts those made.
+	// swollen has every branch that is, and some that were.
 	swollen map[*branch]bool
-	plans   int
-	wheel   wheel
-	loose   loose
+	// plans counts those that have sampled the other branches. The last did so at the checkpoint sampledAt.
+	plans     int
+	sampledAt uint64
+	wheel     wheel
+	loose     loose
 	// toSpool lists the branches that the next save adds to the spool.
 	toSpool []*branch
 	// isSaving says that a goroutine saves in the background, and wantsCommit that its next save should commit.
@@ -262,7 +264,8 @@ func (t *Tree) add(changes record.Batch, minGraftBytes int, after uint64) {
 // of a resync are drained side by side, and none is copied from one buffer to the next meanwhile.
 func (t *Tree) graft(b *branch, records record.Batch, after uint64) {
 	first, _, _ := records.Next()
-	grafted := newBranch(slices.Clone(first.Key), contents{buffer: adopt(records)})
+	// The records may be a small part of a batch, all of which they would keep alive.
+	grafted := newBranch(slices.Clone(first.Key), contents{buffer: adopt(slices.Clone(records))})
 	grafted.oldest = t.now()
 	t.noteUnsaved(grafted, after)
 	t.noteGrowth(grafted, grafted.contents.Load().buffer.memory())
@@ -287,6 +290,9 @@ func (t *Tree) Close() error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.closed = true
+	if t.wheel.timer != nil {
+		t.wheel.timer.Stop()
+	}
 	t.press()
 	return errors.Join(err, t.disk.close(), t.leaves.Close())
 }

@@ -1,6 +1,9 @@
 package store
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // The wheel spreads the saving of changes evenly over time. Each branch has a slot, at random. One that changes waits
 // there until the hand comes by, so what is overwritten within a lap never reaches the disk.
@@ -31,8 +34,21 @@ func newWheel(phase float64) wheel {
 func (w *wheel) add(b *branch) {
 	if !b.isOnWheel {
 		b.isOnWheel = true
+		b.place = len(w.slots[b.slot])
 		w.slots[b.slot] = append(w.slots[b.slot], b)
 	}
+}
+
+func (w *wheel) remove(b *branch) {
+	if !b.isOnWheel {
+		return
+	}
+	b.isOnWheel = false
+	slot := w.slots[b.slot]
+	last := len(slot) - 1
+	slot[b.place] = slot[last]
+	slot[b.place].place = b.place
+	w.slots[b.slot] = slices.Delete(slot, last, last+1)
 }
 
 // noteUnsaved is told that a branch has taken changes that came after a checkpoint.
