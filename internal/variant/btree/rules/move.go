@@ -192,6 +192,11 @@ type move struct {
 
 func (m move) crosses() bool { return m.source.directory().number != m.target.directory().number }
 
+// isOfHiddenEntry says that an operator gives a path to an entry of the root that has none, which no lock stops.
+func (m move) isOfHiddenEntry() bool {
+	return m.has(meta.Hidden) && m.isOperator() && !m.crosses() && m.source.directory().number == meta.Root
+}
+
 // anyMover reports whether a condition holds for an inode that moves.
 func (m move) anyMover(condition func(*inode) bool) bool {
 	return condition(m.source.entry) || m.swapped != nil && condition(m.swapped)
@@ -222,7 +227,7 @@ func (m move) checkEntries() meta.Code {
 	switch {
 	case code != meta.OK:
 		return code
-	case m.isProtectedFromMoving(m.source.entry):
+	case m.isProtectedFromMoving(m.source.entry) && !m.isOfHiddenEntry():
 		return meta.Retained
 	case m.target.entry == nil && !m.may(&m.target.directory().ownership, mayWrite):
 		return meta.AccessDenied

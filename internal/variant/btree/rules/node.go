@@ -31,9 +31,10 @@ const (
 	partOpened
 	partDue
 	partStandIn
+	partTouched
 
 	// plainParts lead to no other record, and protect nothing.
-	plainParts = partDigest | partLocator | partSmallXattrs | partPrefix | partOverwritten
+	plainParts = partDigest | partLocator | partSmallXattrs | partPrefix | partOverwritten | partTouched
 )
 
 const (
@@ -75,6 +76,8 @@ type node struct {
 	filled uint64
 	// opened is when a directory may last have let more users in (§8).
 	opened int64
+	// touched is when a regular file was given its mtime, if no save gave it (§8).
+	touched int64
 }
 
 // An anchor is the part that protects paths outside vaults (§11).
@@ -307,6 +310,8 @@ func (n *node) decodePart(part uint64, d *decoder) {
 		n.due = d.uint()
 	case partStandIn:
 		n.isStandIn = true
+	case partTouched:
+		n.touched = d.int()
 	default:
 		panic(inconsistent("inode %d has the unknown part %#x", n.number, part))
 	}
@@ -342,7 +347,8 @@ func (n *node) parts() uint64 {
 		bit(partFilled, n.filled != 0) |
 		bit(partOpened, n.opened != 0) |
 		bit(partDue, n.due != 0) |
-		bit(partStandIn, n.isStandIn)
+		bit(partStandIn, n.isStandIn) |
+		bit(partTouched, n.touched != 0)
 }
 
 func (n *node) hasDefault() bool { return n.defaultMode != 0 || n.defaultPeriod != 0 }
@@ -413,6 +419,8 @@ func (e encoder) part(part uint64, n *node) encoder {
 		return e.uint(n.due)
 	case partStandIn:
 		return e
+	case partTouched:
+		return e.int(n.touched)
 	}
 	return e.uint(n.account)
 }

@@ -126,14 +126,18 @@ func (op setUsage) run(t *task) meta.Code {
 	if !a.exists {
 		return meta.Invalid
 	}
+	files, bytes := int64(t.Files), int64(t.Size)
+	if t.has(meta.Relative) {
+		files = moved(a.files, t.Files, t.Start)
+		bytes = moved(a.bytes, t.Size, t.Length)
+	}
 	if i.number != meta.Root {
 		rest := t.account(meta.Root)
-		rest.files = op.remainder(rest.files, a.files, int64(t.Files))
-		rest.bytes = op.remainder(rest.bytes, a.bytes, int64(t.Size))
+		rest.files = op.remainder(rest.files, a.files, files)
+		rest.bytes = op.remainder(rest.bytes, a.bytes, bytes)
 		t.ledger.setAccount(meta.Root, rest)
 	}
-	a.files = int64(t.Files)
-	a.bytes = int64(t.Size)
+	a.files, a.bytes = files, bytes
 	t.bill.announce(meta.EventOrdered, i)
 	t.ledger.setAccount(i.number, a)
 	return meta.OK

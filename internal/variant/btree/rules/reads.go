@@ -13,10 +13,14 @@ type stat struct{ ofSubject }
 
 func (stat) run(t *task) meta.Code {
 	i, code := t.subject()
-	if code == meta.OK {
-		t.replyAttr(i)
+	if code != meta.OK {
+		return code
 	}
-	return code
+	t.replyAttr(i)
+	if t.has(meta.WithHistory) && t.isSince9() {
+		t.reply = t.reply.byte(touchedSection).int(i.touched)
+	}
+	return meta.OK
 }
 
 type readlink struct{ ofSubject }

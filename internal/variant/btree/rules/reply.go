@@ -35,6 +35,7 @@ const (
 	arrivalsSection
 	auditSection
 	pageSection
+	touchedSection
 )
 
 // The extras of attributes.

@@ -208,6 +208,11 @@ func (op setAttr) assign(t *task, i *inode) {
 	} else if t.sets(meta.SetMtimeNow | meta.SetContent | meta.SetSize) {
 		i.mtime = t.now
 	}
+	if t.sets(meta.SetContent | meta.SetSize) {
+		i.touched = 0
+	} else if t.sets(meta.SetMtime|meta.SetMtimeNow) && i.isRegular() && t.isSince9() {
+		i.touched = t.now
+	}
 }
 
 // newMode is called once the inode has its new group.
