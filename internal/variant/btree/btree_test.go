@@ -17,16 +17,7 @@ import (
 	"ledgerline/meta"
 )
 
-// switched opens a store as in a cell that follows the newest rules. The tests of package store cover the older format.
-func switched(options variant.Options) (variant.Store, error) {
-	store, err := Open(options)
-	if err != nil {
-		return nil, err
-	}
-	return store, store.(variant.Converter).Switched(meta.NewestRules)
-}
-
-func TestConformance(t *testing.T) { varianttest.Run(t, switched) }
+func TestConformance(t *testing.T) { varianttest.Run(t, Open) }
 
 // The suite's rounds are mostly too small to be shared out, so here every one is.
 func TestLanesChangeNoResult(t *testing.T) {
@@ -86,7 +77,7 @@ func TestAPlanFollowsARenameThatIsOnlyPlanned(t *testing.T) {
 	}
 }
 
-func BenchmarkGate(b *testing.B) { gate.Run(b, switched) }
+func BenchmarkGate(b *testing.B) { gate.Run(b, Open) }
 
 // The suite seldom deletes enough neighbours to make a gap. Here runs of them go, single names come
 // back among them, and views of every age list the directory, with plans of every age.

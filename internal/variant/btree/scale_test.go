@@ -136,7 +136,7 @@ func (t *tower) measure(name string, work func()) {
 func (t *tower) open(dir string) {
 	t.Store = nil
 	t.options = variant.Options{Dir: dir, MemoryBytes: *scaleMemory, Reader: pagecache.New(dir), Writer: background.Alone()}
-	t.Store = must(switched(t.options))
+	t.Store = must(Open(t.options))
 }
 
 // BenchmarkScale prints what a store holds, and how long it takes to open, after each way of filling it.

@@ -76,10 +76,8 @@ func (h *arrivalHistory) at(position uint64) *arrival {
 
 // arrive is given an inode at its new place. It only adds to the bill, since a write that runs ahead cannot know its sequence.
 func (t *task) arrive(i *inode) {
-	if t.isSince8() {
-		free := bit(1, t.bill.arrivals[0].inode != 0)
-		t.bill.arrivals[free] = arrival{i.number, i.directory}
-	}
+	free := bit(1, t.bill.arrivals[0].inode != 0)
+	t.bill.arrivals[free] = arrival{i.number, i.directory}
 }
 
 func (h *arrivalHistory) record(b *bill) {

@@ -206,7 +206,7 @@ func (m *Machine) execute(round *variant.Round, p *plan, out *variant.Results) {
 	if m.ledger.globals.base == 0 {
 		clerk.genesis()
 	}
-	if clerk.isSince8() && clerk.gauge(meta.GaugeSwitched, 0) == 0 {
+	if clerk.gauge(meta.GaugeSwitched, 0) == 0 {
 		m.ledger.setGauge(gaugeKey{kind: meta.GaugeSwitched}, max(clerk.now, 1))
 		m.ledger.setGauge(gaugeKey{kind: meta.GaugeSwitchedAt}, int64(clerk.leaseTime))
 	}

@@ -53,7 +53,7 @@ func (t *task) conceive(kind meta.Type) (birth, meta.Code) {
 	}
 	if parent.isVault || parent.isMember {
 		child.membership = membership{isMember: true, since: t.leaseTime}
-		if t.has(meta.Abandon) && !child.isDirectory() && t.isSince8() {
+		if t.has(meta.Abandon) && !child.isDirectory() {
 			child.state = abandoned
 		}
 	}

@@ -334,7 +334,7 @@ func (m move) carryOut() {
 
 // land gives an inode that has been detached its new place.
 func (m move) land(i *inode, at place) {
-	if i.isDirectory() && m.crosses() && m.isSince8() {
+	if i.isDirectory() && m.crosses() {
 		i.opened = m.now
 	}
 	m.stamp(i)

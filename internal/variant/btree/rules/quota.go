@@ -56,7 +56,7 @@ func (t *task) headroom(q quota) int64 {
 
 // spareRetryUnits is how many more may be used before any name is held to its shares.
 func (t *task) spareRetryUnits() int64 {
-	return int64(bit(meta.SpareRetries, t.isSince8())) - t.ledger.total[retryQuota]
+	return meta.SpareRetries - t.ledger.total[retryQuota]
 }
 
 func (t *task) isOutOf(q quota) bool { return t.headroom(q) <= 0 }

@@ -44,8 +44,8 @@ func (t *task) spreadLimit() int {
 
 // reachOf refuses a light request whose subject's reach is too much for it.
 func (t *task) reachOf(i *inode) (reach, meta.Code) {
-	if i.links <= 1 || !t.isSince8() {
-		return reach{isTooWide: i.links > 1}, meta.OK
+	if i.links <= 1 {
+		return reach{}, meta.OK
 	}
 	r := t.countReach(i)
 	if r.isTooWide && t.isLight() {
@@ -57,14 +57,14 @@ func (t *task) reachOf(i *inode) (reach, meta.Code) {
 // reachToLock is reachOf for a write that makes a lock, which may leave paths to Pin only if an operator says so.
 func (t *task) reachToLock(i *inode) (reach, meta.Code) {
 	r, code := t.reachOf(i)
-	isAccepted := !t.isSince8() || t.isOperator() && t.has(meta.Stepwise)
+	isAccepted := t.isOperator() && t.has(meta.Stepwise)
 	if code == meta.OK && r.isTooWide && !isAccepted {
 		return r, meta.TooManyLinks
 	}
 	return r, code
 }
 
-// onReach declares the directories above a file's links. It does so under any rules, since the round may be the switch.
+// onReach declares the directories above a file's links.
 func (f footprint) onReach(i *inode) {
 	if f.stage != preparing || i.links <= 1 {
 		return

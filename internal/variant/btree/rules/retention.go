@@ -95,7 +95,7 @@ func (i *inode) firstEnd() retention {
 func (t *task) lastEnd(file *inode) retention {
 	first := file.firstEnd()
 	last := t.prolonged(first, first.mode, file.settledDue())
-	if last != first && t.isSince8() && !t.wasFreeAtSwitch(file) {
+	if last != first && !t.wasFreeAtSwitch(file) {
 		return last
 	}
 	return first

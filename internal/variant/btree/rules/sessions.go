@@ -104,7 +104,7 @@ func (open) run(t *task) meta.Code {
 		return meta.IsDirectory
 	case writes && t.isProtectedFromChange(i):
 		return meta.Retained
-	case writes && i.isMember && t.isSince8() && t.failsIfClosed(i):
+	case writes && i.isMember && t.failsIfClosed(i):
 		return meta.Conflict
 	case t.isOutOf(handleQuota):
 		return meta.NoSpace

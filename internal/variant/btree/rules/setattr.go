@@ -31,8 +31,7 @@ func (setAttr) statedState(t *task, i *inode) memberState {
 		return i.state
 	}
 	isWriter := t.cameByHandle(meta.Write)
-	isHeeded := t.isSince8() || t.Op == meta.OpSetAttr && isWriter && (t.Set == 0 || t.sets(meta.SetContent))
-	abandons := t.has(meta.Abandon) && isHeeded
+	abandons := t.has(meta.Abandon)
 	switch {
 	case abandons && t.sets(meta.SetContent|meta.SetSize):
 		return abandoned
@@ -60,7 +59,7 @@ func (t *task) mayReclassify() bool {
 // change is the operation from its third refusal on. The inode may be about to be destroyed by the same write.
 func (op setAttr) change(t *task, i *inode, isDoomed bool) meta.Code {
 	isProtected := t.isProtectedFromChange(i)
-	reclassifies := isProtected && t.isSince8() && t.mayReclassify() && !i.isDirectory() && i.state != abandoned
+	reclassifies := isProtected && t.mayReclassify() && !i.isDirectory() && i.state != abandoned
 	switch {
 	case isProtected && !reclassifies:
 		return meta.Retained
@@ -99,7 +98,7 @@ func (op setAttr) change(t *task, i *inode, isDoomed bool) meta.Code {
 		t.useRoom(i.uid, i.roomTaken())
 		t.reshape(i)
 	}
-	if i.isDirectory() && t.isSince8() && i.mayAdmitMoreThan(before.ownership) {
+	if i.isDirectory() && i.mayAdmitMoreThan(before.ownership) {
 		i.opened = t.now
 	}
 	if reclassifies {
@@ -167,7 +166,7 @@ func (setAttr) isFinishedByMode(t *task, part *inode) bool {
 	if t.isSince9() {
 		return part.isStandIn
 	}
-	return part.mode == 0 && (part.size == 0 && part.digest == nil || !t.isSince8())
+	return part.mode == 0 && part.size == 0 && part.digest == nil
 }
 
 func (op setAttr) assign(t *task, i *inode) {

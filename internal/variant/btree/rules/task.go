@@ -24,11 +24,8 @@ type moment struct {
 	history
 }
 
-// isSince8 says that the differences of version 7 (§19) no longer apply. What only
-// version 8 can have put in a record, or lets a request have, needs no such test.
-func (m *moment) isSince8() bool { return m.rules >= meta.Rules8 }
-
-// isSince9 says the same of the differences of version 8.
+// isSince9 says that the differences of version 8 (§19) no longer apply. What only
+// version 9 can have put in a record, or lets a request have, needs no such test.
 func (m *moment) isSince9() bool { return m.rules >= meta.Rules9 }
 
 type stage int

@@ -141,9 +141,6 @@ func (t *task) eachLapsed(front []byte, allowed int, visit func(key []byte, r *t
 
 // unswept counts the records that the trash has gained since the latest purge.
 func (t *task) unswept() int64 {
-	if !t.isSince8() {
-		return 0
-	}
 	return min(max(t.gauge(meta.GaugeRecords, 0)-t.gauge(meta.GaugeSwept, 0), 0), meta.PurgeFollows)
 }
 
@@ -160,9 +157,7 @@ func (t *task) purgeTrash() {
 	})
 	m.trashFront = rest
 	m.isLapsing = spent >= meta.PurgeWork
-	if t.isSince8() {
-		t.ledger.setGauge(gaugeKey{kind: meta.GaugeSwept}, t.gauge(meta.GaugeRecords, 0))
-	}
+	t.ledger.setGauge(gaugeKey{kind: meta.GaugeSwept}, t.gauge(meta.GaugeRecords, 0))
 }
 
 type dropTrash struct{}

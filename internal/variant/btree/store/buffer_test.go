@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"ledgerline/internal/core/record"
-	"ledgerline/meta"
 )
 
 // A spool that is given only a buffer's news must still add up to the buffer, however often that is compacted.
@@ -54,7 +53,6 @@ func TestTheMemoryOfIndexesIsCountedThroughDrainsAndReopening(t *testing.T) {
 	for turn := range uint64(2) {
 		tree, err := Open(optionsFor(t, dir))
 		check(t, err)
-		check(t, tree.Switched(layeredRules-1+meta.Rules(turn)))
 		for checkpoint := range uint64(15) {
 			check(t, tree.Apply(15*turn+checkpoint+1, want.change(random, 40_000)))
 		}

@@ -56,9 +56,6 @@ func (t *Tree) retire(e *extent) {
 	t.retired = append(t.retired, e)
 	t.retiredBlocks += e.blocks
 	worthwhileBytes := max(minRetiredBytes, t.space.fileBlocks()*blockBytes/32)
-	if !t.isLayered.Load() {
-		worthwhileBytes = max(worthwhileBytes, t.bufferedBytes)
-	}
 	if t.retiredBlocks*blockBytes >= worthwhileBytes {
 		t.wantsCommit = true
 	}
@@ -124,7 +121,7 @@ func (t *Tree) beginSave(isWhole bool) (s save) {
 	if commits {
 		t.gather()
 	}
-	if commits && !t.isCommitted && (isWhole || !t.isLayered.Load()) {
+	if isWhole && !t.isCommitted {
 		for b := range t.level.Load().all() {
 			// The next Open should find no garbage.
 			b.spooled.isStale = b.spooled.isStale || t.isClosing.Load()
@@ -165,7 +162,7 @@ func (t *Tree) takeSpooled() (taken []savedBranch) {
 
 func (t *Tree) snapshot() *root {
 	l := t.level.Load()
-	r := &root{isLayered: t.isLayered.Load(), oldest: t.applied, newest: max(t.applied, t.newest), secret: t.secret}
+	r := &root{oldest: t.applied, newest: max(t.applied, t.newest), secret: t.secret}
 	r.branches = make([]savedBranch, 0, l.count())
 	t.isCommitted = true
 	for b := range l.all() {

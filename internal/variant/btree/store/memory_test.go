@@ -19,7 +19,7 @@ func ascending(first, count int) (batch record.Batch) {
 
 func TestABranchThatHasSplitIsNotKept(t *testing.T) {
 	options := optionsFor(t, t.TempDir())
-	tree, _ := openTimed(t, options, &folder{dir: options.Dir, writer: carelessWriter{}}, layeredRules)
+	tree, _ := openTimed(t, options, &folder{dir: options.Dir, writer: carelessWriter{}})
 	defer tree.Close()
 	seen := map[weak.Pointer[branch]]bool{}
 	for i := range 20 {
@@ -59,7 +59,7 @@ func TestAGraftDoesNotKeepItsWholeBatch(t *testing.T) {
 func TestTheSmallPiecesOfAResyncSeldomSampleTheBranches(t *testing.T) {
 	const pieces = 2000
 	options := roomyOptions(t)
-	tree, _ := openTimed(t, options, &folder{dir: options.Dir, writer: carelessWriter{}}, layeredRules)
+	tree, _ := openTimed(t, options, &folder{dir: options.Dir, writer: carelessWriter{}})
 	defer tree.Close()
 	for i := range pieces {
 		check(t, tree.Load(ascending(i, 1)))

@@ -183,10 +183,7 @@ func (p *packer) writeExtent(blocks int) {
 		keysPerWord = patchKeysPerWord
 	}
 	e.setIndex(newIndex(leaves, keysPerWord))
-	e.indexOffset = e.leafBlocks * blockBytes
-	if p.tree.isLayered.Load() {
-		e.indexOffset = e.index.block(count-1)*blockBytes + frameHeaderBytes + len(leaves[count-1].records)
-	}
+	e.indexOffset = e.index.block(count-1)*blockBytes + frameHeaderBytes + len(leaves[count-1].records)
 	e.run = p.tree.space.allocate(int64(blocksFor(e.indexOffset + len(e.index))))
 	p.written = append(p.written, piece{low: bytes.Clone(leaves[0].fence), extent: e})
 

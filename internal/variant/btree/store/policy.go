@@ -93,7 +93,7 @@ func (t *Tree) isBaseDue(b *branch) bool {
 	}
 	_, spread := math.Modf(float64(c.stack[0].serial%(1<<20))*math.Phi + t.phase)
 	dueLoad := minBaseLoad + spread*(maxBaseLoad-minBaseLoad)
-	if t.isLayered.Load() && bytes.HasPrefix(b.low, []byte{trashTable}) {
+	if bytes.HasPrefix(b.low, []byte{trashTable}) {
 		dueLoad *= trashPatience
 	}
 	return c.load() >= dueLoad || b.isOverread() || c.isHollow()
@@ -106,7 +106,7 @@ func (t *Tree) isWorthDraining(b *branch) bool {
 		return true
 	}
 	freshBytes := min(len(c.buffer.log)-b.spooled.logBytes, c.buffer.liveBytes())
-	return t.isLayered.Load() && (c.loadOf(freshBytes, 0) >= freshLoad || c.bufferLoad() >= patchLoad)
+	return c.loadOf(freshBytes, 0) >= freshLoad || c.bufferLoad() >= patchLoad
 }
 
 // layersToKeep says how many layers a drain leaves as they are. It merges the buffer with the others.
@@ -115,7 +115,7 @@ func (t *Tree) isWorthDraining(b *branch) bool {
 // times the places that they have. For buffers of one size, that is the least writing that so few layers allow.
 func (t *Tree) layersToKeep(b *branch) int {
 	c := b.contents.Load()
-	if !t.isLayered.Load() || t.isClosing.Load() || len(c.buffer.order) == 0 || t.isBaseDue(b) {
+	if t.isClosing.Load() || len(c.buffer.order) == 0 || t.isBaseDue(b) {
 		return 0
 	}
 	if c.depth < maxLayers {

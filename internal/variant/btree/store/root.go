@@ -18,7 +18,7 @@ import (
 
 // A format names the layout of both files. It is the first frame of the root file in every version.
 const (
-	// flatFormat is that of release 0.6.0. It has no patches, begins each index in a block of its own, and holds exactly one checkpoint.
+	// flatFormat is that of release 0.6.0, and is only read. It has no patches, begins each index in a block of its own, and holds exactly one checkpoint.
 	flatFormat    = "ledgerline bolt 3"
 	layeredFormat = "ledgerline bolt 4"
 )
@@ -33,7 +33,7 @@ var errNoRoot = errors.New("the store has not been created")
 //	the name of the buffer, and the number of extents
 //	for each extent: start, blocks, serial, leafBlocks, indexOffset, records, deletions
 type root struct {
-	isLayered bool
+	isFlat bool
 	// It has every change through the checkpoint oldest, and none after newest.
 	oldest, newest uint64
 	secret         [2]uint64
@@ -60,20 +60,6 @@ type placement struct {
 	Blocks, LeafBlocks, Records uint32
 }
 
-// appendPlacement is binary.Append, without the reflection.
-func appendPlacement(dst []byte, e *extent, bufferName uint64) []byte {
-	if e == nil {
-		e = &extent{}
-	}
-	for _, number := range [...]uint64{uint64(e.start), e.serial, bufferName} {
-		dst = binary.LittleEndian.AppendUint64(dst, number)
-	}
-	for _, number := range [...]int{int(e.blocks), e.leafBlocks, e.records} {
-		dst = binary.LittleEndian.AppendUint32(dst, uint32(number))
-	}
-	return dst
-}
-
 func (p *placement) extent() *extent {
 	return &extent{run: run{p.Start, int64(p.Blocks)}, serial: p.Serial, leafBlocks: int(p.LeafBlocks), indexOffset: int(p.LeafBlocks) * blockBytes, records: int(p.Records)}
 }
@@ -89,34 +75,26 @@ func newRoot() *root {
 
 func (r *root) encode() []byte {
 	var payload []byte
-	for _, number := range [...]uint64{r.oldest, r.serial, uint64(len(r.branches)), uint64(len(r.reels)), r.secret[0], r.secret[1]} {
+	for _, number := range [...]uint64{r.oldest, r.serial, uint64(len(r.branches)), uint64(len(r.reels)), r.secret[0], r.secret[1], r.newest} {
 		payload = binary.LittleEndian.AppendUint64(payload, number)
 	}
-	format := flatFormat
-	if r.isLayered {
-		format = layeredFormat
-		payload = binary.LittleEndian.AppendUint64(payload, r.newest)
-	}
-	frames := appendFrame(nil, 0, []byte(format))
+	frames := appendFrame(nil, 0, []byte(layeredFormat))
 	frames = appendFrame(frames, 1, payload)
 	for i := range r.branches {
 		b := &r.branches[i]
-		payload = append(r.appendExtents(payload[:0], &b.contents, b.spooled.name), b.low...)
+		payload = append(appendExtents(payload[:0], &b.contents, b.spooled.name), b.low...)
 		frames = appendFrame(frames, uint32(2+i), payload)
 	}
 	for i, reel := range r.reels {
 		var c contents
 		c.push(reel)
-		payload = r.appendExtents(payload[:0], &c, 0)
+		payload = appendExtents(payload[:0], &c, 0)
 		frames = appendFrame(frames, uint32(2+len(r.branches)+i), payload)
 	}
 	return frames
 }
 
-func (r *root) appendExtents(dst []byte, c *contents, bufferName uint64) []byte {
-	if !r.isLayered {
-		return appendPlacement(dst, c.stack[0], bufferName)
-	}
+func appendExtents(dst []byte, c *contents, bufferName uint64) []byte {
 	dst = binary.AppendUvarint(dst, bufferName)
 	dst = binary.AppendUvarint(dst, uint64(c.depth))
 	for _, e := range c.layers() {
@@ -129,7 +107,7 @@ func (r *root) appendExtents(dst []byte, c *contents, bufferName uint64) []byte 
 
 // decodeBranch decodes a reel too, as a branch with one extent. The payload has passed its checksum.
 func (r *root) decodeBranch(payload []byte) (b savedBranch, err error) {
-	if !r.isLayered {
+	if r.isFlat {
 		var p placement
 		used, err := binary.Decode(payload, binary.LittleEndian, &p)
 		if p.Blocks > 0 {
@@ -179,7 +157,7 @@ func readRoot(dir string) (*root, error) {
 	if string(found) != flatFormat && string(found) != layeredFormat {
 		return nil, fmt.Errorf("%w: %q", variant.ErrForeignFormat, found)
 	}
-	r := &root{isLayered: string(found) == layeredFormat}
+	r := &root{isFlat: string(found) == flatFormat}
 	var header rootHeader
 	rest, err := frames.next(&header)
 	if err != nil {
@@ -189,7 +167,7 @@ func readRoot(dir string) (*root, error) {
 	r.newest = header.Mark
 	r.secret = header.Secret
 	r.serial = header.Serial
-	if r.isLayered {
+	if !r.isFlat {
 		r.newest = binary.LittleEndian.Uint64(rest)
 	}
 	for i := range header.Branches + header.Reels {

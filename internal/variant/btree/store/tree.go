@@ -23,7 +23,6 @@ import (
 
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/variant"
-	"ledgerline/meta"
 )
 
 // Tree is an open store. Peek, Fetch and Scan may be called at any time from any goroutine.
@@ -53,8 +52,6 @@ type Tree struct {
 	edition atomic.Uint64
 
 	isClosing atomic.Bool
-	// isLayered says that the newer format may be written. It is set under mu, and for good.
-	isLayered atomic.Bool
 
 	// committing is held for the whole of a save, and is taken before mu.
 	committing sync.Mutex
@@ -135,7 +132,6 @@ func open(options variant.Options, d disk) (*Tree, error) {
 	}
 	t.drained.L = &t.mu
 	t.serial.Store(saved.serial)
-	t.isLayered.Store(saved.isLayered)
 	err = d.openLeaves()
 	if err != nil {
 		return nil, err
@@ -195,25 +191,6 @@ func (t *Tree) Marks() (oldest, newest uint64) {
 	defer t.mu.Unlock()
 	return t.oldest, t.newest
 }
-
-// Switched implements variant.Converter.
-func (t *Tree) Switched(rules meta.Rules) error {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if rules < layeredRules || t.isLayered.Swap(true) {
-		return nil
-	}
-	// These were left for a commit that would have spooled them all.
-	for b := range t.level.Load().all() {
-		if b.isUnsaved {
-			t.makeSpooled(b)
-		}
-	}
-	return nil
-}
-
-// layeredRules came with the layered format.
-const layeredRules meta.Rules = 8
 
 // Apply adds a sorted batch, and makes the tree that checkpoint.
 func (t *Tree) Apply(checkpoint uint64, changes record.Batch) error {

@@ -18,7 +18,6 @@ import (
 	"ledgerline/internal/core/variant"
 	"ledgerline/internal/daemon/background"
 	"ledgerline/internal/daemon/pagecache"
-	"ledgerline/meta"
 )
 
 // smallMemory makes the buffers overflow, and the caches evict, with a few megabytes of records.
@@ -39,12 +38,6 @@ func check(t *testing.T, err error) {
 func oldestOf(tree *Tree) uint64 {
 	oldest, _ := tree.Marks()
 	return oldest
-}
-
-// inBothFormats gives a test the rules to tell its trees of.
-func inBothFormats(t *testing.T, test func(t *testing.T, rules meta.Rules)) {
-	t.Run("flat", func(t *testing.T) { test(t, layeredRules-1) })
-	t.Run("layered", func(t *testing.T) { test(t, layeredRules) })
 }
 
 type records map[string]string
@@ -96,14 +89,11 @@ func lookUp(tree *Tree, key []byte) ([]byte, error) {
 	return query.Value, err
 }
 
-func TestQueriesAgreeWithAMapWhileBranchesDrain(t *testing.T) { inBothFormats(t, testQueries) }
-
-func testQueries(t *testing.T, rules meta.Rules) {
+func TestQueriesAgreeWithAMapWhileBranchesDrain(t *testing.T) {
 	const keys = 40_000
 	random := rand.New(rand.NewPCG(1, 1))
 	tree, err := Open(optionsFor(t, t.TempDir()))
 	check(t, err)
-	check(t, tree.Switched(rules))
 	// This reader fills the caches while batches are added, and reads extents while they are reclaimed.
 	var done atomic.Bool
 	var reading sync.WaitGroup
@@ -242,9 +232,7 @@ func (d *countingDisk) writeLeaves(blocks []byte, offset int64) error {
 }
 
 // Each life ends as in a crash, so the next finds its buffers in reels that several lives have written.
-func TestTheSpoolTakesOnlyWhatIsNewAndStaysBounded(t *testing.T) { inBothFormats(t, testSpool) }
-
-func testSpool(t *testing.T, rules meta.Rules) {
+func TestTheSpoolTakesOnlyWhatIsNewAndStaysBounded(t *testing.T) {
 	const keys, lives, commits = 4000, 10, 40
 	random := rand.New(rand.NewPCG(6, 6))
 	options := optionsFor(t, t.TempDir())
@@ -256,7 +244,6 @@ func testSpool(t *testing.T, rules meta.Rules) {
 		disk := &countingDisk{folder: folder{dir: options.Dir, writer: options.Writer}}
 		tree, err := open(options, disk)
 		check(t, err)
-		check(t, tree.Switched(rules))
 		found, err := scanAll(tree)
 		check(t, err)
 		if !maps.Equal(found, want) {

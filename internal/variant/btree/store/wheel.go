@@ -81,8 +81,7 @@ func (t *Tree) turnWheel(changedBytes int) {
 			b.isOnWheel = false
 			t.settle(b)
 		}
-		// In the flat format a commit spools every change, so it is made only once a lap.
-		if w.passed%wheelSlots == 0 || w.passed%commitSlots == 0 && t.isLayered.Load() {
+		if w.passed%commitSlots == 0 {
 			t.wantsCommit = true
 		}
 	}
@@ -102,14 +101,14 @@ func (t *Tree) tick() {
 	t.wheel.timer.Reset(lapTime / wheelSlots)
 }
 
-// settle chooses how a branch's changes are saved, now that its turn has come. In the flat format the next commit spools the rest.
+// settle chooses how a branch's changes are saved, now that its turn has come.
 func (t *Tree) settle(b *branch) {
 	switch {
 	case b.draining || b.isDue:
 		// The drain saves what it finds, and puts the branch back on the wheel for the rest.
 	case t.isWorthDraining(b):
 		t.makeDue(b)
-	case t.isLayered.Load():
+	default:
 		t.makeSpooled(b)
 	}
 }

@@ -17,7 +17,6 @@ import (
 
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/variant"
-	"ledgerline/meta"
 )
 
 // A clock moves only when a test says so.
@@ -27,12 +26,11 @@ func (c *clock) now() time.Time { return time.Unix(1, c.passed.Load()) }
 
 func (c *clock) pass(d time.Duration) { c.passed.Add(int64(d)) }
 
-func openTimed(t *testing.T, options variant.Options, d disk, rules meta.Rules) (*Tree, *clock) {
+func openTimed(t *testing.T, options variant.Options, d disk) (*Tree, *clock) {
 	tree, err := open(options, d)
 	check(t, err)
 	c := new(clock)
 	tree.now = c.now
-	check(t, tree.Switched(rules))
 	return tree, c
 }
 
@@ -171,7 +169,7 @@ func roomyOptions(t *testing.T) variant.Options {
 
 // The format changes after a quarter of the checkpoints. Drains and commits overlap with them, but for a pause now and then.
 func TestAPowerCutLosesNothingThatTheMarksPromise(t *testing.T) {
-	const keys, checkpoints, switched = 5000, 96, 24
+	const keys, checkpoints = 5000, 96
 	random := rand.New(rand.NewPCG(2, 2))
 	history := []record.Batch{nil, everyKey(keys)}
 	for len(history) <= checkpoints {
@@ -209,19 +207,13 @@ func TestAPowerCutLosesNothingThatTheMarksPromise(t *testing.T) {
 		if err != nil || oldest < lastOldest || newest < lastNewest || !bytes.Equal(replayed, states[newest]) {
 			t.Errorf("an image with the marks %d and %d, after %d and %d, does not give the newer checkpoint: %v", oldest, newest, lastOldest, lastNewest, err)
 		}
-		if newest < switched && (survivor.isLayered.Load() || oldest != newest || deepest(survivor) > 1) {
-			t.Errorf("the image of checkpoint %d is not in the flat format", newest)
-		}
 		mixed += min(int(newest-oldest), 1)
 		patched += min(deepest(survivor)/3, 1)
 		lastOldest, lastNewest = oldest, newest
 	}
 	disk := &fragileDisk{folder: folder{dir: options.Dir, writer: options.Writer}, random: random, inspect: inspect, image: t.TempDir()}
-	tree, clock := openTimed(t, options, disk, layeredRules-1)
+	tree, clock := openTimed(t, options, disk)
 	for checkpoint := 1; checkpoint <= checkpoints; checkpoint++ {
-		if checkpoint == switched {
-			check(t, tree.Switched(layeredRules))
-		}
 		clock.pass(lapTime / 8)
 		check(t, tree.Apply(uint64(checkpoint), history[checkpoint]))
 		if checkpoint%31 == 0 {
@@ -253,7 +245,7 @@ func (d *stalledDisk) writeLeaves(blocks []byte, offset int64) error {
 
 func TestWhatWasCommittedDuringADrainStaysCommitted(t *testing.T) {
 	options := roomyOptions(t)
-	tree, clock := openTimed(t, options, &folder{dir: options.Dir, writer: options.Writer}, layeredRules)
+	tree, clock := openTimed(t, options, &folder{dir: options.Dir, writer: options.Writer})
 	disk := &stalledDisk{disk: tree.disk, entered: make(chan struct{}), released: make(chan struct{})}
 	tree.disk = disk
 	history := []record.Batch{everyKey(1000), scattered(rand.New(rand.NewPCG(1, 1)), 1000, 10)}
@@ -278,32 +270,27 @@ func TestWhatWasCommittedDuringADrainStaysCommitted(t *testing.T) {
 
 func TestTheOldestMarkFollowsWithinAMinute(t *testing.T) {
 	const keys, step = 20_000, time.Second
-	for _, switched := range []uint64{1, 30, 1000} {
-		options := roomyOptions(t)
-		tree, clock := openTimed(t, options, &folder{dir: options.Dir, writer: options.Writer}, layeredRules-1)
-		check(t, tree.Apply(1, everyKey(keys)))
-		rest(tree)
-		random := rand.New(rand.NewPCG(5, 5))
-		for checkpoint := uint64(2); checkpoint < 150; checkpoint++ {
-			if checkpoint > switched {
-				check(t, tree.Switched(layeredRules))
-			}
-			// Most branches change once, and never again.
-			reach, count := 100, 1
-			if checkpoint == 2 {
-				reach, count = keys, 100
-			}
-			clock.pass(step)
-			batch := scattered(random, reach, count)
-			batch.Put([]byte("r"), nil)
-			check(t, tree.Apply(checkpoint, batch))
-			rest(tree)
-			if checkpoint > oldestOf(tree)+uint64(time.Minute/step) {
-				t.Fatalf("with a switch after %d, the oldest mark is %d at checkpoint %d", switched, oldestOf(tree), checkpoint)
-			}
+	options := roomyOptions(t)
+	tree, clock := openTimed(t, options, &folder{dir: options.Dir, writer: options.Writer})
+	check(t, tree.Apply(1, everyKey(keys)))
+	rest(tree)
+	random := rand.New(rand.NewPCG(5, 5))
+	for checkpoint := uint64(2); checkpoint < 150; checkpoint++ {
+		// Most branches change once, and never again.
+		reach, count := 100, 1
+		if checkpoint == 2 {
+			reach, count = keys, 100
 		}
-		check(t, tree.Close())
+		clock.pass(step)
+		batch := scattered(random, reach, count)
+		batch.Put([]byte("r"), nil)
+		check(t, tree.Apply(checkpoint, batch))
+		rest(tree)
+		if checkpoint > oldestOf(tree)+uint64(time.Minute/step) {
+			t.Fatalf("the oldest mark is %d at checkpoint %d", oldestOf(tree), checkpoint)
+		}
 	}
+	check(t, tree.Close())
 }
 
 // The store is thirty times its buffers, so that draining bases alone would write each change over ten times.
@@ -312,7 +299,7 @@ func TestScatteredChangesAreWrittenFewTimesAndReadRightly(t *testing.T) {
 	options := roomyOptions(t)
 	options.MemoryBytes = 2 << 20
 	disk := &countingDisk{folder: folder{dir: options.Dir, writer: options.Writer}}
-	tree, clock := openTimed(t, options, disk, layeredRules)
+	tree, clock := openTimed(t, options, disk)
 	random := rand.New(rand.NewPCG(8, 8))
 	history := []record.Batch{everyKey(keys)}
 	check(t, tree.Apply(1, history[0]))
@@ -363,7 +350,7 @@ func TestScatteredChangesAreWrittenFewTimesAndReadRightly(t *testing.T) {
 // patchedTree has a patch on most branches.
 func patchedTree(t *testing.T, options variant.Options) (*Tree, *clock) {
 	const keys = 6000
-	tree, clock := openTimed(t, options, &folder{dir: options.Dir, writer: options.Writer}, layeredRules)
+	tree, clock := openTimed(t, options, &folder{dir: options.Dir, writer: options.Writer})
 	for i, batch := range []record.Batch{everyKey(keys), nil, scattered(rand.New(rand.NewPCG(9, 9)), keys, keys/4), nil} {
 		clock.pass(lapTime * time.Duration(i%2))
 		check(t, tree.Apply(uint64(i+1), batch))
@@ -413,7 +400,7 @@ func TestBranchesThatChangeTogetherAreDrainedThroughoutALap(t *testing.T) {
 	const keys, steps = 200_000, 16
 	options := roomyOptions(t)
 	disk := &countingDisk{folder: folder{dir: options.Dir, writer: options.Writer}}
-	tree, clock := openTimed(t, options, disk, layeredRules)
+	tree, clock := openTimed(t, options, disk)
 	check(t, tree.Apply(1, everyKey(keys)))
 	rest(tree)
 	// Chance would now and then put many in one slot.
@@ -478,7 +465,7 @@ func TestAListingReadsOnlyThePatchesOfItsDirectory(t *testing.T) {
 	const directories, files = 300, 8
 	stemOf := func(directory int) []byte { return binary.BigEndian.AppendUint64([]byte("e"), uint64(directory)) }
 	options := roomyOptions(t)
-	tree, clock := openTimed(t, options, &folder{dir: options.Dir, writer: options.Writer}, layeredRules)
+	tree, clock := openTimed(t, options, &folder{dir: options.Dir, writer: options.Writer})
 	var made, changed record.Batch
 	for i := range directories * files {
 		key := append(stemOf(i/files), byte(i%files))
@@ -507,7 +494,7 @@ func TestAListingReadsOnlyThePatchesOfItsDirectory(t *testing.T) {
 
 func TestTheMarkWaitsForLooseChanges(t *testing.T) {
 	options := roomyOptions(t)
-	tree, _ := openTimed(t, options, &folder{dir: options.Dir, writer: options.Writer}, layeredRules)
+	tree, _ := openTimed(t, options, &folder{dir: options.Dir, writer: options.Writer})
 	var batch record.Batch
 	batch.Put([]byte("r1"), []byte("reply"))
 	check(t, errors.Join(tree.Apply(1, nil), tree.Apply(2, batch), tree.Apply(3, nil)))
