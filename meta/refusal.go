@@ -22,6 +22,8 @@ const (
 	StillCached
 	// KeepsChanging says that others have changed what a request names each time that the gateway has looked for it.
 	KeepsChanging
+	// MemoryFull says that the executors have no memory for more sessions, handles and leases.
+	MemoryFull
 )
 
 var causeTexts = map[Cause]string{
@@ -31,6 +33,7 @@ var causeTexts = map[Cause]string{
 	DisksFull:     "the cell's disks are short of space",
 	StillCached:   "another client's cache lease on the directory has not ended",
 	KeepsChanging: "others keep changing what the request names",
+	MemoryFull:    "the cell's executors are short of memory for sessions, handles and leases",
 }
 
 // maxRefusalWait keeps a garbled reply from putting a client to sleep.

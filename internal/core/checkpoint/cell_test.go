@@ -49,6 +49,8 @@ type cell struct {
 	successorFirst     bool
 	// rangeBytes is for the executors that start from now on. If 0, it is the constant.
 	rangeBytes int
+	// maxHoldings is for those too.
+	maxHoldings int
 	// afterJob, unless nil, is called each time that a worker has finished a job.
 	afterJob func(*executor)
 	// delays, unless nil, is given each answer to a range, and the way to deliver it.
@@ -108,7 +110,7 @@ func (c *cell) add(id string, h habit) *executor {
 // start begins an instance, which opens its store and then hears its peers.
 func (c *cell) start(e *executor, env *nodetest.Env) {
 	e.env = env
-	e.Manager = checkpoint.New(env, &node.Cell{RangeBytes: cmp.Or(c.rangeBytes, rangeBytes)}, func() (_ variant.Store, err error) {
+	e.Manager = checkpoint.New(env, &node.Cell{RangeBytes: cmp.Or(c.rangeBytes, rangeBytes), MaxHoldings: c.maxHoldings}, func() (_ variant.Store, err error) {
 		e.store, err = openStore(env.Disk(), e.habit)
 		return e.store, err
 	})
@@ -154,6 +156,7 @@ func (c *cell) cut(changes record.Batch, audit *wire.Audit) {
 	digest := sha256.Sum256(changes)
 	c.certificates = append(c.certificates, &wire.Certificate{
 		Rules: uint32(max(c.rules, meta.OldestRules)), Number: number, Chain: chainAt(number), Digest: digest[:], Size: uint64(len(changes)), Audit: audit,
+		WallTime: int64(number) * int64(time.Second/4),
 	})
 	var state record.Batch
 	for change := range record.Merge(c.states[number-1], changes).All() {

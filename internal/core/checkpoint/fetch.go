@@ -99,7 +99,7 @@ func (mgr *Manager) fetch() {
 	}
 	for number := mgr.logged + 1; !mgr.executing && number <= mgr.logged+fetchAhead && mgr.certificates[number] != nil; number++ {
 		mgr.resume(number)
-		if mgr.held[number] != nil || mgr.waitsForTurn(number) || f.has(func(d *download) bool { return d.number == number && !d.isLate }) {
+		if mgr.held[number] != nil || mgr.waitsForTurn(number) || mgr.isFarAhead(number) || f.has(func(d *download) bool { return d.number == number && !d.isLate }) {
 			continue
 		}
 		isRetry := f.has(func(d *download) bool { return d.number == number })
@@ -114,6 +114,15 @@ func (mgr *Manager) fetch() {
 			mgr.download(number, source, isRetry)
 		}
 	}
+}
+
+// isFarAhead reports whether the store has too much to take before a checkpoint. Its next does not count, lest it then wait for a fetch.
+func (mgr *Manager) isFarAhead(number uint64) bool {
+	var bytes uint64
+	for earlier := mgr.applied + 2; earlier < number; earlier++ {
+		bytes += mgr.certificates[earlier].GetSize()
+	}
+	return bytes >= aheadBytes
 }
 
 // resume asks for a checkpoint's next parts, if the budget allows. The wait for that does not count against their sources.
@@ -311,7 +320,7 @@ func (mgr *Manager) judgePart(d *download, part *wire.CheckpointPart) verdict {
 	if d.data == nil {
 		d.data = part.Data
 	} else {
-		d.data = append(d.data, part.Data...)
+		d.data = append(slices.Grow(d.data, int(part.Size-part.Offset)), part.Data...)
 	}
 	if uint64(len(d.data)) < part.Size {
 		return partial

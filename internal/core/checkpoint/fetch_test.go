@@ -37,6 +37,7 @@ func catchUp(partTicks, limit node.Ticks, silent ...string) node.Ticks {
 		}
 		for mgr.held[mgr.logged+1] != nil {
 			mgr.logged++
+			mgr.applied++
 		}
 	}
 	return mgr.ticks
@@ -101,6 +102,7 @@ func (b *pacedBench) run(serve func(peer string) (node.Ticks, bool)) node.Ticks 
 		}
 		for mgr.held[mgr.logged+1] != nil {
 			mgr.logged++
+			mgr.applied++
 		}
 	}
 	return mgr.ticks
@@ -148,5 +150,38 @@ func TestALiarCannotDrawOutACheckpointPieceByPiece(t *testing.T) {
 	})
 	if took > usual+3*fetchTicks {
 		t.Errorf("it took %v, against %v", took.Duration(), usual.Duration())
+	}
+}
+
+func TestFewLargeCheckpointsAreFetchedAhead(t *testing.T) {
+	for size, want := range map[uint64]int{1 << 20: fetchAhead, aheadBytes / 2: 3, 2 * aheadBytes: 2} {
+		b := newBench("a1", "b1")
+		for number := range uint64(missedCheckpoints) {
+			b.manager.certificates[number+1] = &wire.Certificate{Number: number + 1, Size: size}
+		}
+		b.manager.fetch()
+		if len(b.sent) != want {
+			t.Errorf("it asks for %d checkpoints of %d MiB at once, want %d", len(b.sent), size>>20, want)
+		}
+	}
+}
+
+func TestFewLargeCheckpointsStayInMemory(t *testing.T) {
+	for size, want := range map[int]int{1 << 20: cachedCheckpoints, cachedBytes / 2: 3, 2 * cachedBytes: 1} {
+		mgr := newBench().manager
+		for range missedCheckpoints {
+			mgr.applied++
+			mgr.held[mgr.applied] = &held{size: size, changes: []byte{}}
+			mgr.uncache()
+		}
+		var cached int
+		for _, h := range mgr.held {
+			if h.changes != nil {
+				cached++
+			}
+		}
+		if cached != want {
+			t.Errorf("it keeps %d checkpoints of %d MiB, want %d", cached, size>>20, want)
+		}
 	}
 }

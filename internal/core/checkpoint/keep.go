@@ -1,11 +1,16 @@
 package checkpoint
 
 import (
+	"time"
+
 	"ledgerline/internal/core/wal"
 	"ledgerline/internal/core/wire"
 )
 
 // Checkpoints are kept for a copy that is away, which may take hours and much of the disk (journal/absence.md).
+
+// mostLag is what variant.Store allows its files.
+const mostLag = time.Minute
 
 // keptSum is the size of the checkpoints after one and through another.
 type keptSum struct {
@@ -59,6 +64,15 @@ func (mgr *Manager) leastMarkAt(number uint64) uint64 {
 		}
 	}
 	return 0
+}
+
+// overdueMarkAt is how far the files must be for the sake of what was applied again at the start. A store's own
+// timers begin anew whenever it is opened, so one that is restarted often would never save anything.
+func (mgr *Manager) overdueMarkAt(c *wire.Certificate) uint64 {
+	if first := mgr.certificates[mgr.oldest+1]; first == nil || time.Duration(c.WallTime-first.WallTime) < mostLag {
+		return 0
+	}
+	return mgr.replayed
 }
 
 // forget drops the checkpoints that neither a peer nor this store's own recovery can need.

@@ -112,3 +112,17 @@ func TestAStoreLagsByNoMoreThanItsDiskHasRoomFor(t *testing.T) {
 		t.Errorf("with room for %d bytes a store lags by %d, and with plenty by %d", room, lagOf(tight), lagOf(roomy))
 	}
 }
+
+// The store's own timer never runs out, as in one that is always restarted first.
+func TestAStoreThatIsRestartedOftenStillSaves(t *testing.T) {
+	const never, perLife, perMinute = 1 << 30, 40, 240
+	c := newCell(t, "a1", "b1")
+	e := c.add("c1", habit{flushEvery: never})
+	for range 20 {
+		c.churn(perLife)
+		if oldest, _ := e.store.Marks(); c.certified()-oldest > perMinute+1 {
+			t.Fatalf("at checkpoint %d its files are at %d", c.certified(), oldest)
+		}
+		c.cutPower(e)
+	}
+}

@@ -27,6 +27,9 @@ const (
 	maxPipeline = 4
 	// cachedCheckpoints is how many applied checkpoints stay in memory for peers.
 	cachedCheckpoints = 6
+	// One can have hundreds of megabytes. So those behind the last applied have at most cachedBytes,
+	// and no more are fetched while aheadBytes wait for the store.
+	cachedBytes, aheadBytes = 64 << 20, 128 << 20
 	// maxCertificates bounds those ahead of the store. The monitors bound those behind it, by what they let be forgotten.
 	maxCertificates = 8192
 )
@@ -46,9 +49,10 @@ type Manager struct {
 	// Ranges and checkpoints travel in pieces of these sizes.
 	rangeBytes, partBytes int
 
-	// open, store and standing belong to the storing worker, and checkpointLog to the logging one.
+	// open, store, holdings and standing belong to the storing worker, and checkpointLog to the logging one.
 	open          func() (variant.Store, error)
 	store         variant.Store
+	holdings      holdings
 	standing      standing
 	checkpointLog *checkpointLog
 	storing       node.Worker
@@ -80,6 +84,10 @@ type Manager struct {
 	// The store's files are at checkpoints from oldest on. It is torn until it
 	// has passed the newest that any was at when it was opened.
 	oldest, tornUntil uint64
+	// replayed is the last checkpoint that it was given again then.
+	replayed uint64
+	// holdsTooMuch is what the storing worker last said of the holdings.
+	holdsTooMuch bool
 	// auditAfter is the last checkpoint that was certified before it was whole.
 	auditAfter uint64
 
@@ -131,6 +139,7 @@ func New(env node.Env, cell *node.Cell, open func() (variant.Store, error)) *Man
 	}
 	mgr.rangeBytes = cmp.Or(cell.RangeBytes, usualRangeBytes)
 	mgr.partBytes = mgr.rangeBytes / partsPerRange
+	mgr.holdings.limit = cell.MaxHoldings
 	mgr.recover(cell.Imported)
 	return mgr
 }
@@ -174,6 +183,7 @@ func (mgr *Manager) Describe(s *wire.Status) {
 	case mgr.whole():
 		s.Phase = wire.Status_WHOLE
 		s.Durability = mgr.stateDurability()
+		s.ShortOfMemory = mgr.holdsTooMuch
 	case mgr.resync != nil:
 		s.Phase, s.Progress = wire.Status_REBUILDING, mgr.resync.progress(mgr.ticks)
 		s.AwaitsFellow = mgr.resync.awaitsFellow(mgr.ticks)
@@ -375,12 +385,17 @@ func (mgr *Manager) apply(c *wire.Certificate, changes record.Batch) {
 	mgr.resync.pass(c.Number, changes)
 	changes = without(changes, mgr.resync.missing())
 	audit := c.Audit != nil && mgr.whole() && c.Number > mgr.auditAfter && (mgr.executing || c.Number+staleAudit > mgr.view.GetCertified())
-	leastMark := mgr.leastMarkAt(c.Number)
+	leastMark := max(mgr.leastMarkAt(c.Number), mgr.overdueMarkAt(c))
+	isWhole, holdsTooMuch := mgr.whole(), false
 	var oldest uint64
 	var digest *wire.Statement
 	mgr.onStore(func() (err error) {
 		if err = mgr.applyToStore(c, changes); err == nil && audit {
 			digest, err = mgr.audit(c)
+		}
+		if err == nil && isWhole {
+			err = mgr.holdings.follow(mgr.store, c.Number, changes)
+			holdsTooMuch = mgr.holdings.areTooMany()
 		}
 		oldest, _ = mgr.store.Marks()
 		if err == nil && oldest < leastMark {
@@ -395,14 +410,25 @@ func (mgr *Manager) apply(c *wire.Certificate, changes record.Batch) {
 		if !mgr.whole() {
 			mgr.auditAfter = mgr.certified
 		}
-		mgr.applied, mgr.oldest = c.Number, oldest
+		mgr.applied, mgr.oldest, mgr.holdsTooMuch = c.Number, oldest, holdsTooMuch
 		mgr.setOffChain(false)
-		if old := mgr.held[c.Number-cachedCheckpoints]; old != nil {
-			old.changes = nil
-		}
+		mgr.uncache()
 		mgr.Applied(c)
 	})
 	mgr.serveRanges()
+}
+
+// uncache leaves to the checkpoint log the changes that are too far behind the last applied.
+func (mgr *Manager) uncache() {
+	var bytes int
+	for age := uint64(1); age <= cachedCheckpoints; age++ {
+		if old := mgr.held[mgr.applied-age]; old != nil {
+			bytes += old.size
+			if bytes > cachedBytes || age == cachedCheckpoints {
+				old.changes = nil
+			}
+		}
+	}
 }
 
 func (mgr *Manager) tellLeader(m *wire.Message) { mgr.env.Send(mgr.view.GetLeader(), m) }

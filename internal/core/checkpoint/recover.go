@@ -89,6 +89,7 @@ func (mgr *Manager) recover(imported bool) {
 		mgr.certificates, mgr.held, mgr.keptAfter = found.certificates, found.held, found.keptAfter
 		mgr.oldest, mgr.tornUntil, mgr.auditAfter = found.oldest, found.newest, mgr.view.GetCertified()
 		mgr.logged, mgr.queued, mgr.applied, mgr.ready = found.applied, found.applied, found.applied, true
+		mgr.replayed = found.applied
 		mgr.offChain = mgr.offChain || found.offChain
 		if len(found.missing) > 0 {
 			mgr.resync = newResync(found.missing, mgr.ticks, true)

@@ -68,10 +68,10 @@ func (in *Intake) Refused() (overloaded, noMajority uint64) {
 // Submit sends an admitted request on its way. Its recipient gets exactly one reply.
 func (who *Conn) Submit(r voter.Request) {
 	in := who.intake
-	if !in.room.allows(who, r) {
+	if refusal := in.room.refusal(who, r); refusal != nil {
 		// NO_SPACE would be a voted answer, and false for the retry of a write that has taken effect.
 		in.overQuota.Add(1)
-		r.To.Deliver(r.Tag, disksFull.Reply())
+		r.To.Deliver(r.Tag, refusal.Reply())
 		return
 	}
 	r.To = who.withRepeatUnderRules7(r)

@@ -13,6 +13,7 @@ import (
 var (
 	TooManyCalls = meta.Refusal{Cause: meta.TooManyCalls, Wait: 20 * time.Millisecond}
 	disksFull    = meta.Refusal{Cause: meta.DisksFull, Wait: time.Second}
+	memoryFull   = meta.Refusal{Cause: meta.MemoryFull, Wait: time.Second}
 )
 
 // KeepsChanging ends a request that has lost too many races.

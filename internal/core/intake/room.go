@@ -8,11 +8,33 @@ import (
 	"ledgerline/meta"
 )
 
-// room is what the last view said of the cell's disks.
-type room struct{ short, nearlyFull bool }
+// room is what the last view said of the cell's disks and memory.
+type room struct{ short, nearlyFull, shortOfMemory bool }
 
 func roomIn(view *wire.View) room {
-	return room{short: len(view.ShortOfSpace()) > 0, nearlyFull: len(view.NearlyFull()) > 0}
+	return room{short: len(view.ShortOfSpace()) > 0, nearlyFull: len(view.NearlyFull()) > 0, shortOfMemory: len(view.ShortOfMemory()) > 0}
+}
+
+// refusal returns nil if there is room for a request.
+func (room room) refusal(who *Conn, r voter.Request) *meta.Refusal {
+	switch {
+	case !room.allows(who, r):
+		return &disksFull
+	case room.shortOfMemory && addsHolding(who, r):
+		return &memoryFull
+	}
+	return nil
+}
+
+// addsHolding leaves out an administrator's sessions, which her commands need.
+func addsHolding(who *Conn, r voter.Request) bool {
+	switch r.Op {
+	case meta.OpOpenSession:
+		return !who.caller.Admin
+	case meta.OpCreate:
+		return who.RequestIn(r).Flags&meta.AndOpen != 0
+	}
+	return r.Op == meta.OpOpen || r.Op == meta.OpAcquire || r.Op == meta.OpCache
 }
 
 // allows keeps users from the disks' reserve. It lists what they may do, so that a new kind of write is

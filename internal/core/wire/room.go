@@ -6,21 +6,30 @@ import (
 )
 
 // ShortOfSpace returns the nodes whose disks are down to their reserve, if the cell must stop growing for them.
-func (v *View) ShortOfSpace() []string { return v.lacking((*Process).GetShortOfSpace) }
+func (v *View) ShortOfSpace() []string {
+	return v.lacking(func(m *Member) bool { return m.Process.GetShortOfSpace() })
+}
 
 // NearlyFull is ShortOfSpace for disks that are down to half their reserve.
-func (v *View) NearlyFull() []string { return v.lacking((*Process).GetNearlyFull) }
+func (v *View) NearlyFull() []string {
+	return v.lacking(func(m *Member) bool { return m.Process.GetNearlyFull() })
+}
+
+// ShortOfMemory returns the executors that have too many sessions, handles and leases, if the cell must grant no more for them.
+func (v *View) ShortOfMemory() []string {
+	return v.lacking(func(m *Member) bool { return m.Status.GetShortOfMemory() })
+}
 
 // lacking returns nothing for what the cell can do without: one variant, which may be lying, one monitor, or one machine of several.
-func (v *View) lacking(lacks func(*Process) bool) (short []string) {
+func (v *View) lacking(lacks func(*Member) bool) (short []string) {
 	all, machines, parties := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for _, m := range v.GetMembers() {
 		if m.Variant != "" && m.Process != nil {
 			all[m.Process.Machine] = true
 		}
-		if lacks(m.Process) {
+		if lacks(m) {
 			short = append(short, m.Id)
-			machines[m.Process.Machine] = true
+			machines[m.Process.GetMachine()] = true
 			parties[cmp.Or(m.Variant, m.Id)] = true
 		}
 	}

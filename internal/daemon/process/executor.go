@@ -17,6 +17,9 @@ import (
 	"ledgerline/internal/daemon/release"
 )
 
+// memoryPerHolding leaves sessions, handles and leases about a quarter of an executor's memory.
+const memoryPerHolding = 1 << 10
+
 // MainExecutor runs an executor around a variant, and never returns.
 func MainExecutor(open variant.Open) {
 	name := filepath.Base(os.Args[0])
@@ -38,6 +41,7 @@ func buildExecutor(kit *Kit) (node.Actor, error) {
 	store := &storeOpener{options: options, engine: kit.Open, stopWarming: func() {}}
 	// A warden leaves about as much for an executor's page cache as it gives the executor.
 	store.warming = osdisk.Warming{ShareBytes: options.MemoryBytes, Neighbours: neighbours}
+	kit.Config.Cell.MaxHoldings = int(options.MemoryBytes / memoryPerHolding)
 	return executor.New(kit.Env, &kit.Config.Cell, store.open)
 }
 
