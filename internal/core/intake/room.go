@@ -9,10 +9,13 @@ import (
 )
 
 // room is what the last view said of the cell's disks and memory.
-type room struct{ short, nearlyFull, shortOfMemory bool }
+type room struct{ short, nearlyFull, allButFull, shortOfMemory bool }
 
 func roomIn(view *wire.View) room {
-	return room{short: len(view.ShortOfSpace()) > 0, nearlyFull: len(view.NearlyFull()) > 0, shortOfMemory: len(view.ShortOfMemory()) > 0}
+	return room{
+		short: len(view.ShortOfSpace()) > 0, nearlyFull: len(view.NearlyFull()) > 0,
+		allButFull: view.IsAllButFull(), shortOfMemory: len(view.ShortOfMemory()) > 0,
+	}
 }
 
 // refusal returns nil if there is room for a request.
@@ -40,13 +43,15 @@ func addsHolding(who *Conn, r voter.Request) bool {
 // allows keeps users from the disks' reserve. It lists what they may do, so that a new kind of write is
 // refused until somebody has shown it to be bounded. An administrator who acts for a user, as a shared
 // mount does, counts as that user. She has half of the reserve for anything, and the rest only to get out of it.
+// A removal takes room until its record in the trash is dropped, so the last quarter is kept for dropping.
 func (room room) allows(who *Conn, r voter.Request) bool {
 	if !room.short || r.Op.IsRead() {
 		return true
 	}
 	request := who.RequestIn(r)
 	if who.caller.Admin && (request.As == nil || request.As.UID == 0) {
-		return !room.nearlyFull || !fills(request)
+		removes := r.Op == meta.OpUnlink || r.Op == meta.OpRmdir
+		return !(room.nearlyFull && fills(request) || room.allButFull && removes)
 	}
 	switch r.Op {
 	case meta.OpOpenSession, meta.OpKeepAlive, meta.OpCloseSession, meta.OpRenew, meta.OpRelease, meta.OpReleaseCache, meta.OpUnwatch:

@@ -15,6 +15,17 @@ func (v *View) NearlyFull() []string {
 	return v.lacking(func(m *Member) bool { return m.Process.GetNearlyFull() })
 }
 
+// IsAllButFull reports whether the cell would stop if the disks that are down to a quarter of their reserve were filled.
+func (v *View) IsAllButFull() bool {
+	roomy := map[string]bool{}
+	for _, m := range v.GetMembers() {
+		if m.Variant != "" && m.Process != nil && !m.Process.AllButFull {
+			roomy[m.Variant] = true
+		}
+	}
+	return len(roomy) < 2 && len(v.lacking(func(m *Member) bool { return m.Process.GetAllButFull() })) > 0
+}
+
 // ShortOfMemory returns the executors that have too many sessions, handles and leases, if the cell must grant no more for them.
 func (v *View) ShortOfMemory() []string {
 	return v.lacking(func(m *Member) bool { return m.Status.GetShortOfMemory() })

@@ -7817,6 +7817,8 @@ type Process struct {
 	// An executor's or a monitor's disk has no more than its reserve left, or no more than half of that.
 	ShortOfSpace bool `protobuf:"varint,623,opt,name=short_of_space,json=shortOfSpace,proto3" json:"short_of_space,omitempty"`
 	NearlyFull   bool `protobuf:"varint,624,opt,name=nearly_full,json=nearlyFull,proto3" json:"nearly_full,omitempty"`
+	// It has no more than a quarter.
+	AllButFull bool `protobuf:"varint,2266,opt,name=all_but_full,json=allButFull,proto3" json:"all_but_full,omitempty"`
 	// About how much that disk has free beyond its reserve.
 	RoomBytes *uint64 `protobuf:"varint,1390,opt,name=room_bytes,json=roomBytes,proto3,oneof" json:"room_bytes,omitempty"`
 	// How much of its disk an executor may fill with checkpoints for others.
@@ -8030,6 +8032,13 @@ func (x *Process) GetShortOfSpace() bool {
 func (x *Process) GetNearlyFull() bool {
 	if x != nil {
 		return x.NearlyFull
+	}
+	return false
+}
+
+func (x *Process) GetAllButFull() bool {
+	if x != nil {
+		return x.AllButFull
 	}
 	return false
 }
@@ -9914,7 +9923,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x06millis\x18\x03 \x01(\x04R\x06millis\"H\n" +
 	"\x05Reach\x12\x1c\n" +
 	"\tcertified\x18\x01 \x01(\x04R\tcertified\x12!\n" +
-	"\frecovered_at\x18\x02 \x01(\x04R\vrecoveredAt\"\x87\a\n" +
+	"\frecovered_at\x18\x02 \x01(\x04R\vrecoveredAt\"\xaa\a\n" +
 	"\aProcess\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12\x10\n" +
@@ -9947,7 +9956,9 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05unfit\x18R \x01(\tR\x05unfit\x12%\n" +
 	"\x0eshort_of_space\x18\xef\x04 \x01(\bR\fshortOfSpace\x12 \n" +
 	"\vnearly_full\x18\xf0\x04 \x01(\bR\n" +
-	"nearlyFull\x12#\n" +
+	"nearlyFull\x12!\n" +
+	"\fall_but_full\x18\xda\x11 \x01(\bR\n" +
+	"allButFull\x12#\n" +
 	"\n" +
 	"room_bytes\x18\xee\n" +
 	" \x01(\x04H\x00R\troomBytes\x88\x01\x01\x12#\n" +

@@ -39,11 +39,11 @@ func (sv *supervisor) gauge(ctx context.Context) {
 			sv.warden.noteStore(sv.folder, taken.own)
 		}
 		short = short && taken.isShort(disk)
-		nearlyFull := short && taken.isNearlyFull(disk)
+		nearlyFull, allButFull := short && taken.isDownTo(2, disk), short && taken.isDownTo(4, disk)
 		sv.reportRoom(disk.Free.Plus(taken.hogged).Less(taken.reserve(disk)).Bytes)
-		if short != was.shortOfSpace || nearlyFull != was.nearlyFull {
+		if short != was.shortOfSpace || nearlyFull != was.nearlyFull || allButFull != was.allButFull {
 			sv.log.Warn("the room on the disk has changed", "short", short, "free", disk.Free.Bytes, "inodes", disk.Free.Files)
-			sv.update(func(s *state) { s.shortOfSpace, s.nearlyFull = short, nearlyFull })
+			sv.update(func(s *state) { s.shortOfSpace, s.nearlyFull, s.allButFull = short, nearlyFull, allButFull })
 		}
 	}
 }
@@ -93,14 +93,13 @@ func (sv *supervisor) reportRoom(bytes uint64) {
 // usage is the size of an executor's store, and what another variant beside it holds beyond all reason.
 type usage struct{ own, hogged reserve.Space }
 
-// isShort counts what is hogged as free, so that a liar cannot make the cell refuse by filling its own folders.
-func (u usage) isShort(disk reserve.Disk) bool {
-	return disk.Free.Plus(u.hogged).Lacks(u.reserve(disk))
-}
+func (u usage) isShort(disk reserve.Disk) bool { return u.isDownTo(1, disk) }
 
-func (u usage) isNearlyFull(disk reserve.Disk) bool {
-	free := disk.Free.Plus(u.hogged)
-	return free.Plus(free).Lacks(u.reserve(disk))
+// isDownTo reports whether less than one of so many parts of the reserve is free. It counts what
+// is hogged as free, so that a liar cannot make the cell refuse by filling its own folders.
+func (u usage) isDownTo(parts uint64, disk reserve.Disk) bool {
+	whole := u.reserve(disk)
+	return disk.Free.Plus(u.hogged).Lacks(reserve.Space{Bytes: whole.Bytes / parts, Files: whole.Files / parts})
 }
 
 func (u usage) reserve(disk reserve.Disk) reserve.Space { return reserve.Of(disk.Total, u.own) }

@@ -32,7 +32,7 @@ func TestADiskIsShortOfInodesAsOfBytes(t *testing.T) {
 	const plenty = 1 << 40
 	for free, want := range map[uint64][2]bool{500_000: {false, false}, 12_000: {true, false}, 0: {true, true}} {
 		disk := reserve.DiskOf(&syscall.Statfs_t{Bsize: 1, Blocks: plenty, Bavail: plenty, Files: 1 << 20, Ffree: free})
-		if got := [2]bool{usage{}.isShort(disk), usage{}.isNearlyFull(disk)}; got != want {
+		if got := [2]bool{usage{}.isShort(disk), usage{}.isDownTo(2, disk)}; got != want {
 			t.Errorf("with %d inodes free, short and nearly full are %v", free, got)
 		}
 	}

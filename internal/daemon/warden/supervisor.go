@@ -79,7 +79,8 @@ type state struct {
 	pid                           int
 	instance, exited, incarnation uint64
 	roomBytes                     *uint64 // nil until it has been gauged
-	shortOfSpace, nearlyFull      bool
+	shortOfSpace                  bool
+	nearlyFull, allButFull        bool
 	// keepBytes is nil until the disk has been measured. Nothing is to be given up before that.
 	keepBytes                  *uint64
 	damaged                    bool
@@ -154,7 +155,7 @@ func (sv *supervisor) describe() *wire.Process {
 		Id: sv.node.ID, Machine: sv.node.Machine, Dir: string(sv.folder), MetricsAddress: sv.node.Metrics,
 		Pid: uint32(s.pid), Instance: s.instance, Exited: s.exited, Incarnation: s.incarnation, Damaged: s.damaged,
 		Site: sv.group.config.Load().machine.Site, Cells: uint32(s.cells), Outdated: s.outdated, Unconfined: s.unconfined,
-		SetAside: s.setAside, Waiting: s.waiting, ShortOfSpace: s.shortOfSpace, NearlyFull: s.nearlyFull, RoomBytes: s.roomBytes,
+		SetAside: s.setAside, Waiting: s.waiting, ShortOfSpace: s.shortOfSpace, NearlyFull: s.nearlyFull, AllButFull: s.allButFull, RoomBytes: s.roomBytes,
 		KeepBytes: cmp.Or(s.keepBytes, new(uint64(maxKeepBytes))),
 		KeySeries: series.Newest, OldestSeries: series.Oldest, FoundingUnnoted: sv.group.founding.unnoted(),
 		Release: s.build.program.stamp.Name, NewestRules: uint32(s.attestedRules()), Unfit: s.versions.unfit(),

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/metrics"
+	"sync"
 	"testing"
 	"time"
 
@@ -27,9 +28,28 @@ var (
 type tower struct {
 	variant.Store
 	options    variant.Options
+	writer     heldWriter
 	checkpoint uint64
 	random     *rand.Rand
 	peakBytes  uint64
+}
+
+// A heldWriter changes no file while it is held.
+type heldWriter struct {
+	background.Writer
+	held sync.RWMutex
+}
+
+func (w *heldWriter) WriteAt(f variant.Writable, data []byte, offset int64) error {
+	w.held.RLock()
+	defer w.held.RUnlock()
+	return w.Writer.WriteAt(f, data, offset)
+}
+
+func (w *heldWriter) InTurn(work func() error) error {
+	w.held.RLock()
+	defer w.held.RUnlock()
+	return w.Writer.InTurn(work)
 }
 
 const filesPerDirectory = 32
@@ -121,7 +141,9 @@ func (t *tower) measure(name string, work func()) {
 	descriptors := len(must(os.ReadDir("/proc/self/fd")))
 	// Close would drain, and so make the next Open easier than a crash does.
 	crashed := t.options.Dir + "-"
+	t.writer.held.Lock()
 	must(0, os.CopyFS(crashed, os.DirFS(t.options.Dir)))
+	t.writer.held.Unlock()
 	must(0, t.Close())
 	must(0, os.RemoveAll(t.options.Dir))
 	began = time.Now()
@@ -135,12 +157,18 @@ func (t *tower) measure(name string, work func()) {
 
 func (t *tower) open(dir string) {
 	t.Store = nil
-	t.options = variant.Options{Dir: dir, MemoryBytes: *scaleMemory, Reader: pagecache.New(dir), Writer: background.Alone()}
+	t.options = variant.Options{Dir: dir, MemoryBytes: *scaleMemory, Reader: pagecache.New(dir), Writer: &t.writer}
 	t.Store = must(Open(t.options))
 }
 
 // BenchmarkScale prints what a store holds, and how long it takes to open, after each way of filling it.
 func BenchmarkScale(b *testing.B) {
+	defer func() {
+		// A benchmark that panics may be reported as passed.
+		if failure := recover(); failure != nil {
+			b.Fatal(failure)
+		}
+	}()
 	t := &tower{random: rand.New(rand.NewPCG(1, 1))}
 	t.open(b.TempDir())
 	t.measure("import", func() { t.fill(1, 65536) })

@@ -39,6 +39,9 @@ func (c *Control) View() *wire.View {
 	if full := view.NearlyFull(); len(full) > 0 {
 		view.Alarms = append(view.Alarms, "the disks of "+strings.Join(full, ", ")+" are nearly full, so nobody can add files, and only an administrator can remove them")
 	}
+	if view.IsAllButFull() {
+		view.Alarms = append(view.Alarms, "the disks have no room left for the trash, so nothing can be removed: drop the trash, and then go on removing")
+	}
 	if short := view.ShortOfMemory(); len(short) > 0 {
 		view.Alarms = append(view.Alarms, strings.Join(short, ", ")+
 			" are short of memory for sessions, handles and leases, so new ones are refused as OVERLOADED: raise executor_memory, or revoke those who hold most")

@@ -30,6 +30,8 @@ type branch struct {
 	spooled      spooling
 	// isOnWheel, isDue and isToBeSpooled say that it is in those lists of the tree.
 	isOnWheel, isDue, isToBeSpooled bool
+	// isMoving says that its next drain should leave none of its extents where it is.
+	isMoving bool
 	// dueSince is the tree's laps when it became due.
 	dueSince float64
 	// draining is set while a drain has the branch, and for good once it has left the level.

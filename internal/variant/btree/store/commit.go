@@ -103,11 +103,7 @@ func (t *Tree) commit(s save) error {
 		return err
 	}
 	t.space.reclaim(s.retired)
-	// A store that is in use keeps its room. It would soon need that again, and freeing can cost a disk as much as writing.
-	if !t.isClosing.Load() {
-		return nil
-	}
-	return t.space.cutOff(t.disk.truncateLeaves)
+	return t.shrink()
 }
 
 func (t *Tree) beginSave(isWhole bool) (s save) {
@@ -194,9 +190,14 @@ func (t *Tree) dropReels(r *root) (dropped []*extent) {
 	for _, reel := range t.reels {
 		spoolBytes += reel.blocks * blockBytes
 	}
-	if firstName < t.renewedBelow || spoolBytes <= liveBytes*5/2+minRetiredBytes {
-		return dropped
+	if firstName >= t.renewedBelow && spoolBytes > liveBytes*5/2+minRetiredBytes {
+		t.renewSpool()
 	}
+	return dropped
+}
+
+// renewSpool makes all the present reels garbage within a lap.
+func (t *Tree) renewSpool() {
 	t.renewedBelow = t.serial.Load()
 	for b := range t.level.Load().all() {
 		if b.spooled.name != 0 {
@@ -204,5 +205,4 @@ func (t *Tree) dropReels(r *root) (dropped []*extent) {
 			t.wheel.add(b)
 		}
 	}
-	return dropped
 }

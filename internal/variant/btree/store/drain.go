@@ -171,31 +171,6 @@ func (t *Tree) planClosing() {
 	}
 }
 
-// planShrinking chooses the extents at the end of the file that the holes before them could take.
-func (t *Tree) planShrinking() {
-	var usedBlocks int64
-	var placed []*branch
-	lastOf := func(b *branch) run {
-		return slices.MaxFunc(b.contents.Load().layers(), func(x, y *extent) int { return byStart(x.run, y.run) }).run
-	}
-	for b := range t.level.Load().all() {
-		layers := b.contents.Load().layers()
-		for _, e := range layers {
-			usedBlocks += e.blocks
-		}
-		if len(layers) > 0 {
-			placed = append(placed, b)
-		}
-	}
-	// Some holes are too small for any extent, and a few others are not worth the time.
-	enoughBlocks := usedBlocks + usedBlocks/32 + minRetiredBytes/blockBytes/4
-	placed = slices.DeleteFunc(placed, func(b *branch) bool { return lastOf(b).end() <= enoughBlocks })
-	slices.SortFunc(placed, func(a, b *branch) int { return byStart(lastOf(b), lastOf(a)) })
-	for _, b := range placed {
-		t.makeDue(b)
-	}
-}
-
 // drainAll adds the drains of a plan to those that are due, and makes them until a deadline.
 func (t *Tree) drainAll(plan func(), deadline time.Time) {
 	t.mu.Lock()
@@ -316,6 +291,7 @@ func (t *Tree) install(d drain, pieces []piece) {
 		b.contents.Store(successors[0].contents.Load())
 		b.oldest = now
 		b.draining = false
+		b.isMoving = false
 		b.isUnsaved = false
 		b.spooled = spooling{}
 		t.dismiss(successors[0])

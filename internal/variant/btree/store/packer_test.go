@@ -32,7 +32,12 @@ func TestDrainsPutSparseChangesInTheirPlaces(t *testing.T) {
 			}
 		}
 		check(t, tree.Apply(uint64(checkpoint+1), batch.Sorted()))
-		tree.drainAll(func() { tree.due = slices.Collect(tree.level.Load().all()) }, time.Now().Add(time.Hour))
+		tree.drainAll(func() {
+			for b := range tree.level.Load().all() {
+				b.isMoving = true
+				tree.makeDue(b)
+			}
+		}, time.Now().Add(time.Hour))
 		var scanned []string
 		check(t, tree.Scan([]byte{0}, nil, func(key, _ []byte) bool {
 			scanned = append(scanned, string(key))

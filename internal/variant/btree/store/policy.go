@@ -115,7 +115,7 @@ func (t *Tree) isWorthDraining(b *branch) bool {
 // times the places that they have. For buffers of one size, that is the least writing that so few layers allow.
 func (t *Tree) layersToKeep(b *branch) int {
 	c := b.contents.Load()
-	if t.isClosing.Load() || len(c.buffer.order) == 0 || t.isBaseDue(b) {
+	if t.isClosing.Load() || b.isMoving || len(c.buffer.order) == 0 || t.isBaseDue(b) {
 		return 0
 	}
 	if c.depth < maxLayers {

@@ -19,6 +19,8 @@ type space struct {
 	// holes are the free runs below end, ascending. Some may have been used up.
 	holes []run
 	end   int64
+	// length is the most that end has been since the file was last cut off.
+	length int64
 	// No hole before firstFit[n] has n blocks.
 	firstFit [2 * cutBlocks]int
 }
@@ -35,12 +37,24 @@ func (s *space) restore(extents []*extent) {
 		}
 		s.end = r.end()
 	}
+	s.length = s.end
 }
 
 func (s *space) fileBlocks() int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.end
+}
+
+// measure returns the length of the file, and how much of it is in use, in blocks.
+func (s *space) measure() (length, used int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	used = s.end
+	for _, hole := range s.holes {
+		used -= hole.blocks
+	}
+	return s.length, used
 }
 
 // allocate takes the first hole that is large enough, so that the end of the file tends to empty.
@@ -59,6 +73,7 @@ func (s *space) allocate(blocks int64) run {
 		}
 	}
 	s.end += blocks
+	s.length = max(s.length, s.end)
 	return run{s.end - blocks, blocks}
 }
 
@@ -89,9 +104,10 @@ func (s *space) reclaim(extents []*extent) {
 	}
 }
 
-// cutOff says where the file may be cut off. Nothing is allocated meanwhile.
-func (s *space) cutOff(truncate func(size int64) error) error {
+// cutOff has at most so many free blocks cut off the end of the file, and reports whether more are left. Nothing is allocated meanwhile.
+func (s *space) cutOff(blocks int64, truncate func(size int64) error) (more bool, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return truncate(s.end * blockBytes)
+	s.length = max(s.length-blocks, s.end)
+	return s.length > s.end, truncate(s.length * blockBytes)
 }

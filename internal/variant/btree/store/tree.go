@@ -80,6 +80,7 @@ type Tree struct {
 	sampledAt uint64
 	wheel     wheel
 	loose     loose
+	shrinking shrinking
 	// toSpool lists the branches that the next save adds to the spool.
 	toSpool []*branch
 	// isSaving says that a goroutine saves in the background, and wantsCommit that its next save should commit.
