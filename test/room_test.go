@@ -166,6 +166,35 @@ func TestNoWriteOfAUserUsesUpTheReserve(t *testing.T) {
 	c.admin.do(meta.Request{Op: meta.OpUnlink, Path: "c"})
 }
 
+// A removal takes room until its record is dropped from the trash.
+func TestRemovalsLeaveRoomToDropTheTrash(t *testing.T) {
+	c, disk := startCellOnASmallDisk(t)
+	for _, name := range []string{"a", "b"} {
+		c.admin.do(fileRequest(name, 1))
+	}
+	c.admin.do(meta.Request{Op: meta.OpUnlink, Path: "a"})
+	leaveFree(t, disk, disk, smallDiskBytes/20)
+	refused := holdsWithin(time.Minute, func() bool {
+		_, err := c.admin.try(meta.Request{Op: meta.OpUnlink, Path: "a"})
+		return errors.Is(err, meta.Overloaded) && strings.Contains(strings.Join(c.Status().Alarms, " "), "drop the trash")
+	})
+	if !refused {
+		t.Fatalf("removals go on while the disks are all but full: %v", c.Status().Alarms)
+	}
+	trash := c.admin.do(meta.Request{Op: meta.OpTrash}).Trash
+	c.admin.do(*trash[0].Request(meta.OpDropTrash))
+	c.admin.do(meta.Request{Op: meta.OpSetXattr, Name: meta.ShownXattrPrefix + "dropped", Value: "{}"})
+
+	setUp(t, syscall.Mount("small", disk, "tmpfs", syscall.MS_REMOUNT, fmt.Sprint("size=", smallDiskBytes+smallDiskBytes/20)))
+	removed := holdsWithin(time.Minute, func() bool {
+		_, err := c.admin.try(meta.Request{Op: meta.OpUnlink, Path: "b"})
+		return err == nil || errors.Is(err, meta.NotFound)
+	})
+	if !removed {
+		t.Errorf("removals are still refused: %v", c.Status().Alarms)
+	}
+}
+
 func TestOneUserCannotUseUpTheRoomOfAll(t *testing.T) {
 	c, disk := startCellOnASmallDisk(t)
 	ada, mallory := c.user("ada", 1000), c.user("mallory", 1666)

@@ -74,7 +74,8 @@ func fills(r *meta.Request) bool {
 	case meta.OpSymlink:
 		return !meta.IsForwardTarget(r.Value)
 	case meta.OpSetXattr:
-		return r.Name != meta.StoreXattr && r.Name != meta.HomesXattr && !strings.HasPrefix(r.Name, meta.OwnXattrPrefix)
+		isNote := strings.HasPrefix(r.Name, meta.OwnXattrPrefix) || strings.HasPrefix(r.Name, meta.ShownXattrPrefix)
+		return r.Name != meta.StoreXattr && r.Name != meta.HomesXattr && !isNote
 	case meta.OpSetAttr, meta.OpClose:
 		return r.Set&(meta.SetContent|meta.SetSize) != 0 // the former contents stay in the trash
 	}

@@ -44,3 +44,20 @@ func TestKeptCheckpointsCountAsRoom(t *testing.T) {
 		t.Errorf("the room is %d", room)
 	}
 }
+
+func TestRemovalsStopOnlyIfUnderTwoVariantsHaveRoom(t *testing.T) {
+	for executors, want := range map[string]bool{
+		"a1! a2! a3!":           true,
+		"a1! a2! b3! c1":        true,
+		"a1! a2! b3! b1! c2 c3": false,
+		"a1! a2":                false,
+	} {
+		view := new(View)
+		for _, e := range strings.Fields(executors) {
+			view.Members = append(view.Members, &Member{Id: e, Variant: e[1:2], Process: &Process{Machine: e[:1], AllButFull: len(e) > 2}})
+		}
+		if view.IsAllButFull() != want {
+			t.Errorf("%s: want %v", executors, want)
+		}
+	}
+}

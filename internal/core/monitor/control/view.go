@@ -40,7 +40,7 @@ func (c *Control) View() *wire.View {
 		view.Alarms = append(view.Alarms, "the disks of "+strings.Join(full, ", ")+" are nearly full, so nobody can add files, and only an administrator can remove them")
 	}
 	if view.IsAllButFull() {
-		view.Alarms = append(view.Alarms, "the disks have no room left for the trash, so nothing can be removed: drop the trash, and then go on removing")
+		view.Alarms = append(view.Alarms, "the disks have no room left for the trash, so nothing can be removed: drop the trash, and rebuild executors if that leaves too little")
 	}
 	if short := view.ShortOfMemory(); len(short) > 0 {
 		view.Alarms = append(view.Alarms, strings.Join(short, ", ")+
