@@ -15,11 +15,11 @@ import (
 	"ledgerline/meta"
 )
 
-var filesFlag = flag.Int("standby.files", 5_000_000, "the files that BenchmarkStandby loads")
+var filesFlag = flag.Int("standby.files", 5_000_000, "the files that BenchmarkStandby and BenchmarkAtSize load")
 
 // BenchmarkStandby measures what the gate does not: a resync in each direction, and checkpoints that change files drawn evenly.
 func BenchmarkStandby(b *testing.B) {
-	const filesInDirectory, batchFiles, checkpointWrites, checkpoints = 100, 40_000, 21_000, 20
+	const batchFiles, checkpointWrites, checkpoints = 40_000, 21_000, 20
 	check := func(err error) {
 		if err != nil {
 			b.Fatal(err)
@@ -30,14 +30,6 @@ func BenchmarkStandby(b *testing.B) {
 	// Memory is to the files as 4 GB are to 200 million.
 	s, err := Open(variant.Options{Dir: dir, MemoryBytes: 20 * int64(*filesFlag), Reader: reader, Writer: background.Alone()})
 	check(err)
-	node := make([]byte, 57)
-	entry := func(file int) []byte {
-		key := binary.BigEndian.AppendUint64([]byte{'e'}, uint64(file/filesInDirectory))
-		return fmt.Appendf(key, "%02d-a-name-of-usual-length", file%filesInDirectory)
-	}
-	backlink := func(file int) []byte {
-		return append(append(binary.BigEndian.AppendUint64([]byte{'p'}, uint64(file)), entry(file)[1:13]...), '/')
-	}
 
 	var loading time.Duration
 	timed := func(total *time.Duration, work func() error) time.Duration {
@@ -49,7 +41,7 @@ func BenchmarkStandby(b *testing.B) {
 	for _, table := range []struct {
 		key   func(int) []byte
 		value []byte
-	}{{entry, node}, {backlink, nil}} {
+	}{{entryKey, usualNode}, {backlinkKey, nil}} {
 		for first := 0; first < *filesFlag; first += batchFiles {
 			batch := make(record.Batch, 0, 100*batchFiles)
 			for file := first; file < min(first+batchFiles, *filesFlag); file++ {
@@ -71,7 +63,7 @@ func BenchmarkStandby(b *testing.B) {
 	for checkpoint := range uint64(checkpoints) {
 		var batch record.Batch
 		for range checkpointWrites {
-			batch.Put(entry(random.IntN(*filesFlag)), node)
+			batch.Put(entryKey(random.IntN(*filesFlag)), usualNode)
 		}
 		batch = batch.Sorted()
 		longest = max(longest, timed(&applying, func() error { return s.Apply(checkpoint+1, batch) }))

@@ -63,7 +63,7 @@ func (f *folder) openSteady(name string, flags int) (Appender, error) {
 	}
 	made := newImprint(info, 0)
 	f.imprints.Store(name, made)
-	return &steadyFile{file: file, writer: f.writer, imprint: made}, nil
+	return &steadyFile{file: file, writer: f.writer, imprint: made, check: func() error { return f.Check(name) }}, nil
 }
 
 func (f *folder) Rename(from, to string) error {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"ledgerline/internal/variant/pagelog/text"
@@ -20,6 +21,9 @@ const (
 	mostWasteFraction = 4
 	// A page is padded to whole blocks if that takes no more than this fraction of it. Cleaning counts that as waste, and cannot remove it.
 	paddingFraction = 11
+	// Each segment takes a descriptor, and each pass seals one however small. Beyond twice as many as full ones would be, and
+	// spareSegments, the smallest are joined. Half of that many go at a time, or the same pages would be moved after every pass.
+	spareSegments = 32
 )
 
 // pageLog appends pages to segments, and keeps the index naming the newest page of each span. It is used under Store.logMu.
@@ -36,6 +40,8 @@ type pageLog struct {
 	// slackBytes of replaced pages are borne even beyond those fractions, unless they outweigh the current ones.
 	// Otherwise a small log would be cleaned of pages that the lap is about to replace.
 	slackBytes int64
+	// isClean says that no segment has been sealed since it was last found within its bounds.
+	isClean bool
 
 	// file is the open segment, or nil. It has offset bytes, and contents lists its pages.
 	file     Appender
@@ -224,6 +230,15 @@ func (g *pageLog) publish(t *table, olds []oldPage) error {
 	return nil
 }
 
+// dropRoom lets go of the memory in which pages are made. It is called between two steps.
+func (g *pageLog) dropRoom() {
+	g.unwritten, g.loose, g.drafts = nil, nil, nil
+	g.rewriter = rewriter{log: g}
+	for i := range g.rewriter.builders {
+		g.rewriter.builders[i].filterKey = g.store.filterKey
+	}
+}
+
 // install hands the new pages the changes that have come since the old ones were chosen.
 func (g *pageLog) install(t *table, listings []listing, olds []oldPage) {
 	s := g.store
@@ -238,8 +253,13 @@ func (g *pageLog) install(t *table, listings []listing, olds []oldPage) {
 		later := present.appendSince(nil, olds[i].delta)
 		for len(later) > 0 {
 			at := root.find(firstKey(later))
-			upper, _ := at.read()
-			s.builder.merge(at.cell(), takeBelow(&later, upper))
+			upper, l := at.read()
+			own := takeBelow(&later, upper)
+			s.builder.merge(at.cell(), own)
+			if isBloated(upper, l, at.delta()) {
+				s.bloated = append(s.bloated, strings.Clone(firstKey(own)))
+				signal(s.workWanted)
+			}
 		}
 	}
 	s.account(&s.builder)
@@ -292,6 +312,7 @@ func (g *pageLog) seal() error {
 			return err
 		}
 		g.uses[g.number].contents = extent{g.number, g.offset, g.offset + int64(len(g.contents)), g.includes}
+		g.isClean = false
 		g.offset = 0
 		g.contents = g.contents[:0]
 	}
@@ -335,12 +356,13 @@ func (g *pageLog) tidy() error {
 
 // clean empties the most wasteful segments until the log is within its bounds. The next seal removes them.
 func (g *pageLog) clean() error {
-	for victim := g.victim(); victim != nil; victim = g.victim() {
+	for victim := g.victim(spareSegments); victim != nil; victim = g.victim(spareSegments / 2) {
 		err := g.empty(victim)
 		if err != nil {
 			return err
 		}
 	}
+	g.isClean = true
 	return nil
 }
 
@@ -357,7 +379,7 @@ func (g *pageLog) empty(victim *segmentUse) error {
 }
 
 // victim returns the sealed segment that should be cleaned next, or nil.
-func (g *pageLog) victim() *segmentUse {
+func (g *pageLog) victim(spare int64) *segmentUse {
 	var emptiest, smallest *segmentUse
 	var wastedBytes, count int64
 	for _, use := range g.uses {
@@ -380,7 +402,7 @@ func (g *pageLog) victim() *segmentUse {
 	switch liveBytes := g.liveBytes.Load(); {
 	case wastedBytes > max(liveBytes/fraction, min(g.slackBytes, liveBytes))+minSegmentBytes:
 		return emptiest
-	case count > 4*liveBytes/g.segmentBytes()+8:
+	case count > 2*liveBytes/g.segmentBytes()+spare:
 		return smallest
 	}
 	return nil

@@ -10,6 +10,7 @@ import (
 
 	"ledgerline/internal/core/variant"
 	"ledgerline/internal/daemon/background"
+	"ledgerline/internal/daemon/pagecache"
 )
 
 // checkingDisk has a test's function in the place of Check.
@@ -130,5 +131,37 @@ func TestALossThatLeavesTheSizeIsNoticed(t *testing.T) {
 	_, err = file.Write([]byte("more"))
 	if !errors.Is(err, variant.ErrCorrupt) {
 		t.Errorf("a write beyond a hole: %v", err)
+	}
+}
+
+// The store goes on writing to the file that has lost its name.
+func TestNoManifestListsWhatACopyLacks(t *testing.T) {
+	dir := t.TempDir()
+	open := func() (*Store, error) {
+		return Open(Options{Disk: Folder(dir, background.Alone()), Reader: pagecache.New(dir), MemoryBytes: 1 << 30})
+	}
+	s, err := open()
+	must(t, err)
+	s.Switch()
+	settle(t, s)
+	must(t, s.Apply(1, put("e1", "before")))
+	must(t, s.Flush())
+	names, err := filepath.Glob(filepath.Join(dir, "*"+journalSuffix))
+	must(t, err)
+	for _, name := range names {
+		data, err := os.ReadFile(name)
+		must(t, errors.Join(err, os.Remove(name), os.WriteFile(name, data, 0o600)))
+	}
+	must(t, s.Apply(2, put("e2", "after")))
+	if err := s.Flush(); !errors.Is(err, variant.ErrCorrupt) {
+		t.Errorf("the flush gave %v", err)
+	}
+	_ = s.Close() // it fails for the same loss
+	s, err = open()
+	must(t, err)
+	state, err := contents(s)
+	must(t, errors.Join(err, s.Close()))
+	if oldest, _ := s.Marks(); oldest != 1 || state["e1"] != "before" {
+		t.Errorf("it opened at %d with %q", oldest, state)
 	}
 }

@@ -34,12 +34,17 @@ const (
 	deltaShare    = 4
 	favouredShare = 12
 	commonShare   = 32
+	// pageDeltaShare bounds one page's delta, such as that on which ascending keys all fall. Rewriting it takes about seven times its size.
+	pageDeltaShare = 32
 	// usualCommonShare includes what lendMemory adds.
 	usualCommonShare = 8
 	// These two are of disk. Open replays the journals, and a lap replaces pages in proportion to the deltas that memory holds.
 	journalShare = 3
 	slackShare   = 4
 )
+
+// mostPageDeltaBytes bounds that delta at any memory, since each checkpoint copies its index and it goes into one segment.
+const mostPageDeltaBytes = maxSegmentBytes
 
 // replayableBytes are the journals that Open replays in a few seconds. Beyond four cores, reading them sets the pace.
 func replayableBytes() int64 { return int64(min(workers(), 4)) * 768 << 20 }
@@ -127,6 +132,7 @@ func newStore(options Options, m manifest) *Store {
 		drained:         make(chan struct{}, 1),
 		stopped:         make(chan struct{}),
 	}
+	s.maxPageDeltaBytes = int(min(max(options.MemoryBytes/pageDeltaShare, stepBytes), mostPageDeltaBytes))
 	s.mixer = keyed.NewMixer()
 	s.builder.mixer = s.mixer
 	s.builder.stamp = firstStamp(m.lazy)
@@ -139,10 +145,7 @@ func newStore(options Options, m manifest) *Store {
 	}
 	s.journals.publish()
 	s.log = &pageLog{store: s, uses: map[fileNumber]*segmentUse{}, slackBytes: options.MemoryBytes / slackShare}
-	s.log.rewriter = rewriter{log: s.log}
-	for i := range s.log.rewriter.builders {
-		s.log.rewriter.builders[i].filterKey = m.filterKey
-	}
+	s.log.dropRoom()
 	s.favoured = &cache{spareBytes: options.MemoryBytes / favouredShare}
 	pinned := &cache{pinned: true}
 	s.common = newChoosyCache(options.MemoryBytes/commonShare, options.MemoryBytes/usualCommonShare)

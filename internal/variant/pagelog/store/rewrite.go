@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant/pagelog/keyed"
 	"ledgerline/internal/variant/pagelog/shelf"
@@ -116,7 +118,6 @@ func (w *rewriter) rewrite(t *table, s step) error {
 		return nil
 	}
 	w.table = t
-	w.joined = nil
 	loan := w.log.store.segments.newLoan()
 	defer loan.end()
 	err := w.read(loan, s.olds)
@@ -126,7 +127,13 @@ func (w *rewriter) rewrite(t *table, s step) error {
 	if err != nil {
 		return err
 	}
-	return w.log.publish(t, append(s.olds, w.joined...))
+	olds := append(s.olds, w.joined...)
+	w.joined = nil
+	err = w.log.publish(t, olds)
+	if err == nil && slices.ContainsFunc(olds, func(old oldPage) bool { return old.delta.size() > stepBytes }) {
+		w.log.dropRoom()
+	}
+	return err
 }
 
 func (w *rewriter) read(loan *loan, olds []oldPage) error {

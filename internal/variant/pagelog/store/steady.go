@@ -15,6 +15,8 @@ type steadyFile struct {
 	writer       variant.Writer
 	imprint      *imprint
 	writtenBytes int64
+	// check fails if the file no longer has its name.
+	check func() error
 }
 
 func (f *steadyFile) Write(data []byte) (int, error) {
@@ -26,7 +28,14 @@ func (f *steadyFile) Write(data []byte) (int, error) {
 	return len(data), f.imprint.extend(f.file, data)
 }
 
-func (f *steadyFile) Sync() error { return f.writer.InTurn(f.file.Sync) }
+// Sync fails if a copy has taken the file's place, since a manifest would then list bytes that the copy lacks.
+func (f *steadyFile) Sync() error {
+	err := f.writer.InTurn(f.file.Sync)
+	if err != nil {
+		return err
+	}
+	return f.check()
+}
 
 func (f *steadyFile) Close() error { return f.file.Close() }
 

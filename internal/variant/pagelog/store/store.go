@@ -64,6 +64,9 @@ type Store struct {
 	applies     uint64
 	appliedAt   time.Time
 	hasCaughtUp bool
+	// outsized has a key of each page whose delta the last Apply left above maxPageDeltaBytes. The next waits until they are rewritten.
+	outsized          []string
+	maxPageDeltaBytes int
 
 	// logMu is held through one step of writing, and guards the fields below. It is taken before mu.
 	logMu    sync.Mutex
@@ -166,12 +169,20 @@ func (s *Store) coresForApply() int {
 	return workers()
 }
 
+func (s *Store) hasRoom() bool {
+	return s.deltaBytes.Load() <= s.maxDeltaBytes && !slices.ContainsFunc(s.outsized, s.isOutsized)
+}
+
+func (s *Store) isOutsized(key string) bool {
+	return s.tables[key[0]].find(key).delta().size() > s.maxPageDeltaBytes
+}
+
 func (s *Store) waitForRoom() {
-	if s.deltaBytes.Load() <= s.maxDeltaBytes {
+	if s.hasRoom() {
 		return
 	}
 	defer s.await()()
-	for s.deltaBytes.Load() > s.maxDeltaBytes {
+	for !s.hasRoom() {
 		signal(s.workWanted)
 		select {
 		case <-s.drained:
@@ -256,6 +267,9 @@ func (s *Store) withLog(work func() error) error {
 		s.log.noteJournal()
 		err = work()
 	}
+	if cap(s.gathered) > stepBytes {
+		s.gathered = nil
+	}
 	if err != nil {
 		return s.fail(err)
 	}
@@ -295,7 +309,9 @@ func (s *Store) hold(changes record.Batch, cores int) {
 		s.builder.addedBytes += b.addedBytes
 		s.builder.heldBytes += b.heldBytes
 	}
-	s.bloated = append(s.bloated, slices.Concat(bloated...)...)
+	keys := slices.Concat(bloated...)
+	s.bloated = append(s.bloated, keys...)
+	s.outsized = slices.DeleteFunc(keys, func(key string) bool { return !s.isOutsized(key) })
 	s.account(&s.builder)
 }
 
@@ -316,10 +332,13 @@ func (s *Store) cutBetweenPages(changes record.Batch, partBytes int) (parts []re
 	return append(parts, changes)
 }
 
-// account counts the memory that a builder has added.
+// account counts the memory that a builder has added, and takes its room if that is large.
 func (s *Store) account(b *deltaBuilder) {
 	s.deltaBytes.Add(b.heldBytes)
 	b.heldBytes = 0
+	if cap(b.changes)+cap(b.offsets) > stepBytes {
+		*b = deltaBuilder{mixer: b.mixer, stamp: b.stamp, addedBytes: b.addedBytes}
+	}
 }
 
 // eachPage visits each page that a sorted batch touches, with the changes that are its own.

@@ -109,6 +109,9 @@ func (s *Store) tend() (worked bool, err error) {
 		worked = true
 		err = s.advancePass()
 	}
+	if err == nil && !s.log.isClean {
+		err = s.log.clean()
+	}
 	if err == nil && (s.lap.owedBytes > 0 || fullness > pressedShare) {
 		return true, s.advance(true)
 	}
