@@ -187,6 +187,7 @@ func BenchmarkFirstListing(b *testing.B) {
 				round.Writes = nil
 				return view
 			}
+			round.Writes = []meta.Call{{Request: meta.Request{Op: meta.OpCreate, Path: "the last"}}}
 			for _, op := range []meta.Op{meta.OpCreate, meta.OpUnlink} {
 				for file := range *filesFlag {
 					if len(round.Writes) == roundWrites {

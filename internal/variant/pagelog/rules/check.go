@@ -244,7 +244,7 @@ func (w *writer) checkRename(c *meta.Call, from, to *found) meta.Code {
 		refuse(crosses && w.accountAt(from.way) != w.accountAt(to.way), meta.CrossVolume),
 		refuse(fromVault != toVault || carries(w.isVolume), meta.CrossVolume),
 		w.refuseTaking(c, from),
-		w.refuseMove(c, from),
+		refuse(!isHidden(c, from, to), w.refuseMove(c, from)),
 		w.refuseTarget(c, from, to),
 		refuse(carries(func(f *found) bool { return !f.allow(&c.Caller.User, mayWrite) }), meta.AccessDenied),
 		refuse(carries(func(*found) bool { return fromVault != 0 }), meta.CrossVolume),
@@ -254,6 +254,11 @@ func (w *writer) checkRename(c *meta.Call, from, to *found) meta.Code {
 		return refusal
 	}
 	return w.refuseRetention(c, from)
+}
+
+// isHidden reports whether a Rename gives a path to an entry that had none, which no protection stops (§8).
+func isHidden(c *meta.Call, from, to *found) bool {
+	return c.Flags&meta.Hidden != 0 && isOperator(&c.Caller) && from.place.directory == meta.Root && to.place.directory == meta.Root
 }
 
 // namingFlags make a Rename say that a file is whole, or lock it.

@@ -261,11 +261,13 @@ func (w *writer) emitRename(c *meta.Call, from, to *found, number uint64) meta.C
 	if exchanges {
 		w.noteMoving(&to.node, target, source)
 	}
-	// A file that was fixed or held before could not have moved.
+	// A file that was fixed before could not have moved.
 	if from.membership == fixed {
 		w.fixWay(to.way)
 	}
-	w.beginPins(&from.node, to.way)
+	if c.Flags&meta.AndHold != 0 {
+		w.beginPins(&from.node, to.way)
+	}
 	sourceGrowth, targetGrowth := growthBy(&from.node, -1), growthBy(&from.node, 1)
 	w.detach(from)
 	if replaces {
@@ -610,14 +612,15 @@ func (w *writer) emitSetting(c *meta.Call, f *found) {
 		})
 	case meta.OpSetUsage:
 		old := readAccount(w.value(w.key(accounts, f.inode)))
+		files, bytes := int64(c.Files), int64(c.Size)
+		if c.Flags&meta.Relative != 0 {
+			files, bytes = moved(old.files, c.Files, c.Start), moved(old.bytes, c.Size, c.Length)
+		}
 		w.amendAccount(meta.Root, func(a *account) {
-			a.files = rebalanced(a.files, old.files, int64(c.Files))
-			a.bytes = rebalanced(a.bytes, old.bytes, int64(c.Size))
+			a.files = rebalanced(a.files, old.files, files)
+			a.bytes = rebalanced(a.bytes, old.bytes, bytes)
 		})
-		w.amendAccount(f.inode, func(a *account) {
-			a.files = int64(c.Files)
-			a.bytes = int64(c.Size)
-		})
+		w.amendAccount(f.inode, func(a *account) { a.files, a.bytes = files, bytes })
 	case meta.OpSetShares:
 		key := w.named(shares, c.Name)
 		var count string

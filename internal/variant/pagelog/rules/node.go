@@ -31,6 +31,7 @@ const (
 	partOpened
 	partDue
 	partStandIn
+	partTouched
 )
 
 const (
@@ -113,8 +114,9 @@ type node struct {
 	membership membership
 	standIn    bool
 	permissions
-	inode, version, size        uint64
-	ctime, mtime, atime, opened int64
+	inode, version, size uint64
+	ctime, mtime, atime  int64
+	opened, touched      int64
 
 	digest, locator, target string
 	smallXattrs, holds      list
@@ -225,6 +227,8 @@ func (n *node) readPart(part uint64, f *text.Fields) {
 		n.due = f.Uint()
 	case partStandIn:
 		n.standIn = true
+	case partTouched:
+		n.touched = f.Int()
 	}
 }
 
@@ -258,7 +262,8 @@ func (n *node) parts() uint64 {
 		bit(partFilled, n.filled != 0) |
 		bit(partOpened, n.opened != 0) |
 		bit(partDue, n.due != 0) |
-		bit(partStandIn, n.standIn)
+		bit(partStandIn, n.standIn) |
+		bit(partTouched, n.touched != 0)
 }
 
 func (s *scribe) encodeNode(n *node) string {
@@ -322,6 +327,8 @@ func (n *node) appendPart(dst []byte, part uint64) []byte {
 		return text.AppendUint(dst, n.due)
 	case partStandIn:
 		return dst
+	case partTouched:
+		return text.AppendInt(dst, n.touched)
 	}
 	return text.AppendUint(dst, n.account)
 }

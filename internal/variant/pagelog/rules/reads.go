@@ -46,7 +46,11 @@ func (r *reader) read(dst []byte, c *meta.Call) ([]byte, meta.Code) {
 	}
 	switch c.Op {
 	case meta.OpStat:
-		return r.appendAttr(dst, c, &f), meta.OK
+		dst = r.appendAttr(dst, c, &f)
+		if c.Flags&meta.WithHistory != 0 && r.isVersion9() {
+			dst = text.AppendInt(append(dst, tagTouched), f.touched)
+		}
+		return dst, meta.OK
 	case meta.OpReadlink:
 		return appendText(dst, tagValue, f.target), refuse(f.kind != meta.TypeSymlink, meta.Invalid)
 	case meta.OpGetXattr:

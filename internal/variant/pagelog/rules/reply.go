@@ -34,6 +34,7 @@ const (
 	tagArrivals
 	tagAudit
 	tagPage
+	tagTouched
 )
 
 // The bits of the extras in attributes.
@@ -74,7 +75,7 @@ func prefixLength(dst []byte, start int) []byte {
 // appendPlainInode is appendInode for the record of a regular file that has no more than contents and small xattrs, which is nearly every
 // entry of a listing. It copies the numbers as they are written, in a third of the time. For any other record it appends nothing.
 func (r *reader) appendPlainInode(dst []byte, c *meta.Call, record string, parent string) ([]byte, bool) {
-	const plainParts = partDigest | partSmallXattrs | partPrefix | partOverwritten
+	const plainParts = partDigest | partSmallXattrs | partPrefix | partOverwritten | partTouched
 	f := text.Fields(record[1:])
 	parts := f.Uint()
 	if meta.Type(record[0]) != meta.TypeFile || parts&^plainParts != 0 {

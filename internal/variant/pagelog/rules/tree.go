@@ -350,6 +350,9 @@ func (m *moment) setAttributes(c *meta.Call, n *node) {
 	if rewritten {
 		n.size = c.Size
 		n.mtime = now
+		n.touched = 0
+	} else if given(meta.SetMtime|meta.SetMtimeNow) && n.kind == meta.TypeFile && m.isVersion9() {
+		n.touched = now
 	}
 	if given(meta.SetContent) {
 		n.setContent(c)
