@@ -152,7 +152,8 @@ func (b *Bulk) persistAt(ctx context.Context, inode uint64, cost int, try func()
 			err = try()
 		}
 		hasAnswered := b.leave(cost, sentAt, err) || b.client.hasHeard(inode)
-		if !isRefusal(err) || !hasAnswered && !errors.Is(err, meta.Overloaded) || now() > deadline {
+		hasWaited := now() > deadline || b.client.isForLongJob && now()-sentAt > bulkPatience/2
+		if !isRefusal(err) || !hasAnswered && !errors.Is(err, meta.Overloaded) || hasWaited {
 			return err
 		}
 		select {

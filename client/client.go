@@ -52,6 +52,9 @@ type Options struct {
 	// Patience is how long a request is retried. The default is 4 seconds. A change of a hold or
 	// a retention is awaited for longer, while a gateway works through the file's many links.
 	Patience time.Duration
+	// ForLongJob makes that 30 seconds, for the first connection and a gateway's overload too. So the job outlasts
+	// the restart of a cell, and a session's write that was on its way then is repeated until its outcome is known.
+	ForLongJob bool
 }
 
 // Client is a connection to the service. Any number of goroutines may use it.
@@ -59,6 +62,8 @@ type Client struct {
 	identity  *pki.Credentials
 	preferred int
 	patience  time.Duration
+	// isForLongJob is Options.ForLongJob.
+	isForLongJob bool
 	// caller is whom the certificate names that was last taken up.
 	caller atomic.Pointer[meta.Caller]
 	// linked holds a value once any cell has had a link.
@@ -103,6 +108,9 @@ func Dial(ctx context.Context, config *Config, options Options) (*Client, error)
 	c := &Client{
 		identity: identity, preferred: options.Gateway, patience: cmp.Or(options.Patience, defaultPatience),
 		linked: make(chan struct{}, 1), making: make(chan struct{}, 1), offerTime: usualOfferTime,
+	}
+	if options.ForLongJob {
+		c.isForLongJob, c.patience = true, bulkPatience
 	}
 	c.caller.Store(&caller)
 	c.known.Store(new([]*cell))

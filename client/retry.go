@@ -102,7 +102,7 @@ func (c *cell) retry(k *call, refusal error, asked time.Duration) {
 
 // mayAddLoad decides whether a call is worth sending to an overloaded cell again.
 func (c *cell) mayAddLoad(k *call) bool {
-	if k.op.IsUrgent() || k.unresolved {
+	if k.op.IsUrgent() || k.unresolved || c.client.isForLongJob && isAboutLoad(k.refusal) {
 		return true
 	}
 	if k.retryAt > k.startedAt+overloadPatience || c.credit < retryCost {
@@ -110,6 +110,12 @@ func (c *cell) mayAddLoad(k *call) bool {
 	}
 	c.credit -= retryCost
 	return true
+}
+
+// isAboutLoad tells a refusal that any request would have got from one that is due to what this one names.
+func isAboutLoad(err error) bool {
+	refusal, isExplained := errors.AsType[meta.Refusal](err)
+	return isExplained && refusal.Cause != meta.KeepsChanging
 }
 
 // fail ends a call that has no voted answer. If it may have taken effect, the

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -65,15 +67,16 @@ func loadConfig() (config *client.Config, path string, err error) {
 }
 
 // connect dials the configured service.
-func connect(ctx context.Context) (*client.Client, error) { return connectWithPatience(ctx, 0) }
+func connect(ctx context.Context) (*client.Client, error) { return connectWith(ctx, client.Options{}) }
 
-// connectWithPatience is connect for requests that may take longer than usual. Zero is the client's default.
-func connectWithPatience(ctx context.Context, patience time.Duration) (*client.Client, error) {
+// connectWith chooses the gateway itself.
+func connectWith(ctx context.Context, options client.Options) (*client.Client, error) {
 	config, _, err := loadConfig()
 	if err != nil {
 		return nil, err
 	}
-	c, err := client.Dial(ctx, config, client.Options{Gateway: rand.Int(), Patience: patience})
+	options.Gateway = rand.Int()
+	c, err := client.Dial(ctx, config, options)
 	if err == nil {
 		noteFoundings(ctx, c)
 	}
@@ -105,7 +108,7 @@ func reading(cmd *cobra.Command, run func(*invocation) error) *cobra.Command {
 		}
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		c, err := connect(cmd.Context())
+		c, err := connectWith(cmd.Context(), client.Options{ForLongJob: isLongJob(cmd)})
 		if err != nil {
 			return advise(err)
 		}
@@ -117,6 +120,17 @@ func reading(cmd *cobra.Command, run func(*invocation) error) *cobra.Command {
 	}
 	return cmd
 }
+
+// isLongJob reports whether a command goes through a tree, a store or a log.
+func isLongJob(cmd *cobra.Command) bool {
+	recursive, err := cmd.Flags().GetBool("recursive")
+	if err == nil {
+		return recursive
+	}
+	return cmd.Flags().Lookup("progress") != nil || slices.Contains(longJobsWithoutProgress, strings.TrimPrefix(cmd.CommandPath(), root.Name()+" "))
+}
+
+var longJobsWithoutProgress = []string{"audit verify", "export", "fsck", "quota recount", "quota set", "store set"}
 
 // writing is reading with a session, so that each write takes effect once.
 func writing(cmd *cobra.Command, run func(*invocation) error) *cobra.Command {

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"ledgerline/blob"
+	"ledgerline/client"
 	"ledgerline/internal/front/mount"
 )
 
@@ -77,7 +78,7 @@ func newMounter(cmd *cobra.Command) *mounter {
 
 // serve calls ready once the mount can be used, and returns when it has ended.
 func (m *mounter) serve(ctx context.Context, dir string, log io.Writer, ready func()) error {
-	c, err := connectWithPatience(ctx, mount.Patience)
+	c, err := connectWith(ctx, client.Options{Patience: mount.Patience})
 	if err != nil {
 		return advise(err)
 	}
