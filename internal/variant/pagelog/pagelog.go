@@ -13,7 +13,6 @@ import (
 	"ledgerline/internal/variant/pagelog/shelf"
 	"ledgerline/internal/variant/pagelog/store"
 	"ledgerline/internal/variant/pagelog/text"
-	"ledgerline/meta"
 )
 
 // standby is the records on disk, and what a machine needs of them in memory. Both are always at the same checkpoint.
@@ -45,14 +44,6 @@ func Open(options variant.Options) (variant.Store, error) {
 }
 
 func (s *standby) Marks() (oldest, newest uint64) { return s.disk.Marks() }
-
-// Switched implements variant.Converter.
-func (s *standby) Switched(rules meta.Rules) error {
-	if rules >= meta.Rules8 {
-		s.disk.Switch()
-	}
-	return nil
-}
 
 func (s *standby) Apply(checkpoint uint64, changes record.Batch) error {
 	err := s.resident.Follow(changes)

@@ -139,7 +139,7 @@ func measureAtSize(b *testing.B, fill func(*sizedStore)) {
 	open := func() (err error) {
 		// Memory is to the files as 4 GB are to 200 million.
 		memoryBytes := max(20*int64(*filesFlag), 256<<20)
-		s.Store, err = openSwitched(variant.Options{Dir: dir, MemoryBytes: memoryBytes, Reader: pagecache.New(dir), Writer: background.Alone()})
+		s.Store, err = Open(variant.Options{Dir: dir, MemoryBytes: memoryBytes, Reader: pagecache.New(dir), Writer: background.Alone()})
 		return err
 	}
 	restingMiB()
@@ -171,7 +171,7 @@ func BenchmarkFirstListing(b *testing.B) {
 	for _, checkpointWrites := range []int{30_000, 300_000} {
 		b.Run(fmt.Sprint(checkpointWrites), func(b *testing.B) {
 			dir := b.TempDir()
-			opened, err := openSwitched(variant.Options{Dir: dir, MemoryBytes: 2 << 30, Reader: pagecache.New(dir), Writer: background.Alone()})
+			opened, err := Open(variant.Options{Dir: dir, MemoryBytes: 2 << 30, Reader: pagecache.New(dir), Writer: background.Alone()})
 			s := &sizedStore{B: b, Store: opened}
 			s.must(err)
 			machine, err := s.Start(0, 0)

@@ -391,10 +391,6 @@ func (w *writer) checkReach(c *meta.Call, f *found) meta.Code {
 	if f.links <= 1 {
 		return meta.OK
 	}
-	if !w.isVersion8() {
-		f.reach = &reach{tooWide: true}
-		return meta.OK
-	}
 	f.reach = w.countReach(f.inode, spreadLimit(c))
 	accepted := c.Op == meta.OpUnhold || c.Flags&meta.Stepwise != 0 && isOperator(&c.Caller)
 	return cmp.Or(
@@ -420,7 +416,7 @@ func (w *writer) checkOpen(c *meta.Call, f *found, a *allowance) meta.Code {
 	if writes {
 		refusal = cmp.Or(refusal, refuse(f.isDirectory(), meta.IsDirectory), w.refuseChange(c, f))
 	}
-	if writes && f.membership != outside && w.isVersion8() {
+	if writes && f.membership != outside {
 		refusal = cmp.Or(refusal, w.refuseOpen(c, f))
 	}
 	refusal = cmp.Or(refusal, refuse(a.outOf(handleQuota), meta.NoSpace))

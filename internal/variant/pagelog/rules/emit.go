@@ -308,9 +308,7 @@ func (w *writer) noteMoving(n *node, from, to place) {
 		return
 	}
 	w.recordMove(n.inode)
-	if w.isVersion8() {
-		n.opened = w.now
-	}
+	n.opened = w.now
 }
 
 // move stamps an inode that has been detached, and attaches it at another place.
@@ -326,7 +324,7 @@ func (w *writer) move(f *found, to place, number uint64) {
 // emitChange is for the writes that announce a change of their subject. The last handle of an orphan may be about to close.
 func (w *writer) emitChange(dst []byte, c *meta.Call, f *found, number uint64, destroys bool) ([]byte, meta.Code) {
 	if c.Op == meta.OpSetAttr && c.Set == 0 {
-		declared := w.declaredState(c, &f.node, f.access)
+		declared := declaredState(c, &f.node, f.access)
 		givesUp := c.Flags&meta.Abandon != 0 && f.access&meta.Write != 0
 		standIn := f.standIn && !givesUp
 		if declared != f.membership || standIn != f.standIn {
@@ -398,7 +396,7 @@ func (w *writer) changedNode(c *meta.Call, f *found, number uint64) node {
 		if fillsUnderHold(f, &n) {
 			n.filled = number
 		}
-		n.membership = w.declaredState(c, &n, f.access)
+		n.membership = declaredState(c, &n, f.access)
 	case meta.OpSetXattr, meta.OpRemoveXattr:
 		w.changeXattr(c, &n)
 	case meta.OpRetain:

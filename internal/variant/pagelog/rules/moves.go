@@ -63,9 +63,6 @@ func (r *reader) recordedArrivals() uint64 {
 
 // recordArrival does not ask what the slot held, since that always differs. It leaves the count's record to the end of the round.
 func (w *writer) recordArrival(inode, directory uint64) {
-	if !w.isVersion8() {
-		return
-	}
 	w.arrivalCount++
 	arrival := w.End(appendUints(w.Begin(), w.arrivalCount, inode, directory))
 	w.set(w.arrivalKey(w.arrivalCount), unread, arrival)

@@ -215,14 +215,14 @@ func (r *reader) rehearseChange(c *meta.Call, f *found) {
 	case meta.OpClose:
 		r.largeXattrsOf(&f.node)
 	}
-	if f.membership != outside && r.mayReclassify(c) {
+	if f.membership != outside && mayReclassify(c) {
 		r.rehearseWay(f.way)
 	}
 	r.hasJob(&f.node)
 	if f.links > 1 {
 		r.rehearseSpread(c, f)
 	}
-	if f.links > 1 && (c.Op == meta.OpRetain || c.Op == meta.OpHold || c.Op == meta.OpUnhold) && r.isVersion8() {
+	if f.links > 1 && (c.Op == meta.OpRetain || c.Op == meta.OpHold || c.Op == meta.OpUnhold) {
 		r.rehearseReach(c, f)
 	}
 }

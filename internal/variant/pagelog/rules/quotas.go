@@ -142,7 +142,7 @@ func (w *writer) allowanceOf(caller *meta.Caller) (a allowance) {
 	for q := range quotaCount {
 		a.left[q] = min(int64(forUsers[q]-w.census.total[q]), count*int64(forOneShare[q])-int64(used[q]))
 	}
-	spare := int64(bit(meta.SpareRetries, w.isVersion8())) - int64(w.census.total[retryQuota])
+	spare := meta.SpareRetries - int64(w.census.total[retryQuota])
 	a.left[retryQuota] = max(a.left[retryQuota], spare)
 	a.overdrawn = spare <= 0 && int64(used[retryQuota]) >= 2*count*meta.ShareRetries
 	return a

@@ -27,10 +27,7 @@ type moment struct {
 
 func (m *moment) precedes(inode uint64) bool { return m.base != 0 && inode >= m.base }
 
-// isVersion8 reports whether none of version 7's differences (§19) applies.
-func (m *moment) isVersion8() bool { return m.rules >= meta.Rules8 }
-
-// isVersion9 reports whether none of version 8's does either.
+// isVersion9 reports whether none of version 8's differences (§19) applies.
 func (m *moment) isVersion9() bool { return m.rules >= meta.Rules9 }
 
 // reader reads the state for one goroutine: as of a view, as of the write in hand, or for a plan.

@@ -59,9 +59,6 @@ func (r *reader) effectiveRetention(f *found) retention {
 // ends returns the retention of a settled file that is not fixed, until its first end and until its last.
 func (m *moment) ends(f *found) (first, last retention) {
 	first, due := m.period(f)
-	if !m.isVersion8() {
-		return first, first
-	}
 	return first, m.prolonged(f, first, due)
 }
 
@@ -168,12 +165,12 @@ func (r *reader) hold(c *meta.Call, f *found, n *node, number uint64) {
 }
 
 // mayReclassify reports whether a SetAttr has the caller, flag and fields that a locked file lets pass (§8).
-func (m *moment) mayReclassify(c *meta.Call) bool {
-	return overridesGovernance(c) && c.Set != 0 && c.Set&^(meta.SetMode|meta.SetGID) == 0 && m.isVersion8()
+func mayReclassify(c *meta.Call) bool {
+	return overridesGovernance(c) && c.Set != 0 && c.Set&^(meta.SetMode|meta.SetGID) == 0
 }
 
 func (r *reader) reclassifies(c *meta.Call, f *found) bool {
-	return r.mayReclassify(c) && !f.isDirectory() && f.membership != abandoned && r.refuseChange(c, f) != meta.OK
+	return mayReclassify(c) && !f.isDirectory() && f.membership != abandoned && r.refuseChange(c, f) != meta.OK
 }
 
 func overridesGovernance(c *meta.Call) bool {

@@ -143,20 +143,15 @@ func (w *writer) emitDropTrash(c *meta.Call, number uint64) meta.Code {
 }
 
 // lapseAllowance is what a purge may spend on lapsed records, given the two gauges.
-func (m *moment) lapseAllowance(records, swept int64) int {
-	if !m.isVersion8() {
-		return meta.PurgeWork
-	}
+func lapseAllowance(records, swept int64) int {
 	return meta.PurgeWork + 2*int(min(max(records-swept, 0), meta.PurgeFollows))
 }
 
 func (w *writer) purgeTrash() {
 	records := w.tally(meta.GaugeRecords, 0)
-	spent := w.dropLapsed(w.lapseAllowance(records.figure, w.tally(meta.GaugeSwept, 0).figure))
+	spent := w.dropLapsed(lapseAllowance(records.figure, w.tally(meta.GaugeSwept, 0).figure))
 	w.trashIsBehind = spent >= meta.PurgeWork
-	if w.isVersion8() {
-		w.setGauge(meta.GaugeSwept, 0, records.figure)
-	}
+	w.setGauge(meta.GaugeSwept, 0, records.figure)
 }
 
 // dropLapsed reads nothing until the floor itself has lapsed, and leaves it above all that it has dropped.
@@ -184,14 +179,14 @@ func (r *reader) rehearseLapse(floor string, leaseTime uint64) {
 	if floor >= end {
 		return
 	}
-	allowed := r.lapseAllowance(r.gauge(meta.GaugeRecords, 0), r.gauge(meta.GaugeSwept, 0))
+	allowed := lapseAllowance(r.gauge(meta.GaugeRecords, 0), r.gauge(meta.GaugeSwept, 0))
 	for _, record := range r.collect(nil, floor, endOf(trash), 2*allowed) {
 		if record.Key < end {
 			r.rehearseDrop(record.Value)
 		}
 	}
 	// Rounds that are yet to be applied may raise the allowance, so the pages that it could then reach are loaded too.
-	r.disk.Expect(floor, end, 2*r.lapseAllowance(meta.PurgeFollows, 0))
+	r.disk.Expect(floor, end, 2*lapseAllowance(meta.PurgeFollows, 0))
 }
 
 func (r *reader) rehearseDrop(value string) { r.largeXattrsOf(new(readTrashed(value).remains())) }

@@ -217,16 +217,13 @@ func (w *writer) breakOffDeposit(f *found, number uint64) {
 }
 
 // declaredState returns the state of an inode once its writer has said whether it is whole (§8). It is given the node with a SetAttr's other effects.
-func (m *moment) declaredState(c *meta.Call, n *node, access meta.Access) membership {
+func declaredState(c *meta.Call, n *node, access meta.Access) membership {
 	if n.kind != meta.TypeFile || !n.isUnfixed() {
 		return n.membership
 	}
 	abandons := c.Flags&meta.Abandon != 0
 	byWriter := access&meta.Write != 0
 	savesPart := c.Set&(meta.SetContent|meta.SetSize) != 0
-	if !m.isVersion8() {
-		savesPart = c.Set&meta.SetContent != 0 && c.Op == meta.OpSetAttr && byWriter
-	}
 	switch {
 	case abandons && savesPart:
 		return abandoned
@@ -284,7 +281,7 @@ func (w *writer) newborn(c *meta.Call, way way, name string, number uint64) node
 		n.target = c.Value
 		n.size = uint64(len(c.Value))
 	}
-	if n.membership == plain && c.Flags&meta.Abandon != 0 && w.isVersion8() {
+	if n.membership == plain && c.Flags&meta.Abandon != 0 {
 		n.membership = abandoned
 	}
 	n.limitSetGID(&c.Caller.User)
@@ -296,13 +293,10 @@ func (n *node) looksLikeStandIn() bool { return n.mode == 0 && n.size == 0 && n.
 
 // isFinishedByMode reports whether SetMode makes a part plain (§8, §19).
 func (m *moment) isFinishedByMode(n *node) bool {
-	switch {
-	case m.isVersion9():
+	if m.isVersion9() {
 		return n.standIn
-	case m.isVersion8():
-		return n.looksLikeStandIn()
 	}
-	return n.mode == 0
+	return n.looksLikeStandIn()
 }
 
 func isDevice(kind meta.Type) bool {
@@ -372,7 +366,7 @@ func (m *moment) setAttributes(c *meta.Call, n *node) {
 	} else if !n.isDirectory() && (given(meta.SetUID|meta.SetGID) || rewritten && c.Caller.UID != 0) {
 		n.mode &^= setUID | uint32(bit(setGID, n.mode&(maySearch<<3) != 0))
 	}
-	if n.isDirectory() && n.mayAdmitMoreThan(former) && m.isVersion8() {
+	if n.isDirectory() && n.mayAdmitMoreThan(former) {
 		n.opened = now
 	}
 	if given(meta.SetAtimeNow) {

@@ -91,7 +91,7 @@ func (w *writer) apply(round *variant.Round, p *plan, out *variant.Results) {
 	if w.globals.base == 0 {
 		w.genesis()
 	}
-	if w.switched == 0 && w.isVersion8() {
+	if w.switched == 0 {
 		w.switched = max(w.now, 1)
 		w.setGauge(meta.GaugeSwitched, 0, w.switched)
 		w.switchedAt = w.leaseTime

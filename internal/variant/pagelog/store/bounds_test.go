@@ -16,12 +16,10 @@ func ascendingRecords(number uint64, count, valueBytes int) (changes record.Batc
 	return changes
 }
 
-func openLazy(t *testing.T, disk *memoryDisk, memoryBytes int64) *Store {
+func openWithMemory(t *testing.T, disk *memoryDisk, memoryBytes int64) *Store {
 	t.Helper()
 	s, err := Open(Options{Disk: disk, Reader: memoryReader{disk}, MemoryBytes: memoryBytes})
 	must(t, err)
-	s.Switch()
-	settle(t, s)
 	return s
 }
 
@@ -29,7 +27,7 @@ func openLazy(t *testing.T, disk *memoryDisk, memoryBytes int64) *Store {
 func TestOnePageHoldsOnlyItsShareOfTheDeltas(t *testing.T) {
 	const memoryBytes = 256 << 20
 	disk := newMemoryDisk()
-	s := openLazy(t, disk, memoryBytes)
+	s := openWithMemory(t, disk, memoryBytes)
 	s.logMu.Lock()
 	done := make(chan error, 1)
 	go func() {
@@ -52,7 +50,7 @@ func TestOnePageHoldsOnlyItsShareOfTheDeltas(t *testing.T) {
 }
 
 func TestNoRoomIsKeptFromALargeDelta(t *testing.T) {
-	s := openLazy(t, newMemoryDisk(), 1<<30)
+	s := openWithMemory(t, newMemoryDisk(), 1<<30)
 	s.logMu.Lock()
 	must(t, s.Apply(1, ascendingRecords(1, 4000, 4000)))
 	s.beginPass()
@@ -74,7 +72,7 @@ func TestNoRoomIsKeptFromALargeDelta(t *testing.T) {
 func TestSmallSegmentsAreJoined(t *testing.T) {
 	const passes, records = 300, 100
 	disk := newMemoryDisk()
-	s := openLazy(t, disk, 1<<30)
+	s := openWithMemory(t, disk, 1<<30)
 	for number := uint64(1); number <= passes; number++ {
 		must(t, s.Apply(number, ascendingRecords(number, records, 200)))
 		settle(t, s)

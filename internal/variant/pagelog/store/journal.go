@@ -15,9 +15,9 @@ import (
 // journal is a file of changes that may not be in pages yet. A frame is its length in four bytes with their checksum, and then
 // its contents with theirs. What follows the listed frames may be left from an older journal.
 //
-// In an eager store the contents are changes: the length of the key, that of the value plus one or 0 for a deletion, and then
-// both as differences from the change before. In a lazy store they are a zero, which is no key's length, the place that the log of pages
-// had reached, and a batch compressed with S2. Every page from that place on has these changes, or later ones that may be in no journal.
+// The contents are a zero, which is no key's length, the place that the log of pages had reached, and a batch compressed with S2.
+// Every page from that place on has these changes, or later ones that may be in no journal. In a frame that an eager store
+// has left they are changes: the length of the key, that of the value plus one or 0 for a deletion, and then both as differences from the change before.
 type journal struct {
 	number fileNumber
 	file   Appender
@@ -35,15 +35,10 @@ const (
 	comparedValueBytes = 24
 )
 
-// append is given the zero position for frames that name no place.
 func (j *journal) append(batch record.Batch, logEnd position) error {
 	for len(batch) > 0 {
 		j.frame = append(j.frame[:0], make([]byte, frameHeaderBytes)...)
-		if logEnd == (position{}) {
-			batch = j.addDifferences(batch)
-		} else {
-			batch = j.addCompressed(batch, logEnd)
-		}
+		batch = j.addCompressed(batch, logEnd)
 		appendChecksum(binary.LittleEndian.AppendUint32(j.frame[:0], uint32(len(j.frame)-frameHeaderBytes)), 0)
 		j.frame = appendChecksum(j.frame, frameHeaderBytes)
 		_, err := j.file.Write(j.frame)
@@ -55,18 +50,7 @@ func (j *journal) append(batch record.Batch, logEnd position) error {
 	return nil
 }
 
-// addDifferences and addCompressed fill the frame, and return the changes that are left.
-func (j *journal) addDifferences(batch record.Batch) record.Batch {
-	var last record.Change
-	for len(batch) > 0 && len(j.frame) < frameBytes {
-		change, rest, _ := batch.Next()
-		j.frame = appendChange(j.frame, change, last)
-		last = change
-		batch = rest
-	}
-	return batch
-}
-
+// addCompressed fills the frame, and returns the changes that are left.
 func (j *journal) addCompressed(batch record.Batch, logEnd position) record.Batch {
 	taken := len(batch)
 	if taken > 2*frameBytes {
@@ -80,37 +64,8 @@ func (j *journal) addCompressed(batch record.Batch, logEnd position) record.Batc
 	return batch[taken:]
 }
 
-func appendChange(dst []byte, change, last record.Change) []byte {
-	form := uint64(len(change.Value)) + 1
-	if change.Deleted {
-		form = 0
-	}
-	dst = text.AppendUint(text.AppendUint(dst, uint64(len(change.Key))), form)
-	dst = appendDifference(dst, change.Key, last.Key, comparedKeyBytes)
-	return appendDifference(dst, change.Value, last.Value, comparedValueBytes)
-}
-
-// appendDifference writes for each eight compared bytes a mask of those that differ, and those. The rest follows whole.
-func appendDifference(dst, next, last []byte, most int) []byte {
-	compared := min(len(next), len(last), most)
-	for word := 0; word < compared; word += 8 {
-		// Which bytes differ is hard to guess, so each is written, and kept or not without a branch.
-		dst = slices.Grow(dst, 1+8)
-		written := dst[len(dst):][:1+8]
-		var mask, kept uint
-		for i, b := range next[word:min(word+8, compared)] {
-			differs := (uint(b^last[word+i]) + 0xff) >> 8
-			written[1+kept%8] = b
-			mask |= differs << (i & 7)
-			kept += differs
-		}
-		written[0] = byte(mask)
-		dst = dst[:len(dst)+1+int(kept)]
-	}
-	return append(dst, next[compared:]...)
-}
-
-// takeDifference undoes appendDifference for a string of some length, and overwrites the last one with it.
+// takeDifference reads a string of some length, and overwrites the last one with it. Each eight compared bytes
+// are written as a mask of those that differ, and those. The rest follows whole.
 func takeDifference(fields *text.Fields, length uint64, last []byte, most int) []byte {
 	compared := min(length, uint64(min(len(last), most)))
 	for word := 0; word < int(compared); word += 8 {

@@ -28,7 +28,7 @@ type closedJournal struct {
 	until lapPlace
 }
 
-// write names the end of the log in each frame if the store is lazy. So no page may have been written since the changes were read.
+// write names the end of the log in each frame. So no page may have been written since the changes were read.
 func (js *journals) write(changes record.Batch) error {
 	if len(changes) == 0 {
 		return nil
@@ -43,11 +43,7 @@ func (js *journals) write(changes record.Batch) error {
 		js.open = &journal{number: number, file: file}
 		js.publish()
 	}
-	var logEnd position
-	if s.standing.lazy {
-		logEnd = s.log.end()
-	}
-	return js.open.append(changes, logEnd)
+	return js.open.append(changes, s.log.end())
 }
 
 func (js *journals) create(name string) (Appender, error) {
@@ -79,14 +75,6 @@ func (js *journals) extents() (all []extent) {
 		all = append(all, js.open.extent())
 	}
 	return all
-}
-
-// end is after every frame that has been written, and before every other.
-func (js *journals) end() position {
-	if js.open == nil {
-		return js.store.nextPosition()
-	}
-	return position{js.open.number, js.open.bytes}
 }
 
 func (js *journals) openBytes() int64 {

@@ -48,8 +48,6 @@ type pageLog struct {
 	number   fileNumber
 	offset   int64
 	contents []byte
-	// includes is where the journal ended at some time before the segment's first step. Every step since has chosen its deltas after that.
-	includes position
 	// The index does not name the pages of drafts yet. Those that nearly fill whole blocks are in unwritten, each
 	// from the start of one. The others are in loose, and will follow them back to back.
 	unwritten, loose []byte
@@ -311,7 +309,7 @@ func (g *pageLog) seal() error {
 		if err != nil {
 			return err
 		}
-		g.uses[g.number].contents = extent{g.number, g.offset, g.offset + int64(len(g.contents)), g.includes}
+		g.uses[g.number].contents = extent{g.number, g.offset, g.offset + int64(len(g.contents)), position{g.number, 0}}
 		g.isClean = false
 		g.offset = 0
 		g.contents = g.contents[:0]
@@ -327,7 +325,6 @@ func (g *pageLog) seal() error {
 	}
 	g.store.standing.segments = kept
 	err := g.store.commit()
-	g.noteJournal()
 	for _, number := range unused {
 		if err == nil {
 			delete(g.uses, number)
@@ -336,13 +333,6 @@ func (g *pageLog) seal() error {
 		}
 	}
 	return err
-}
-
-// noteJournal is called between two steps.
-func (g *pageLog) noteJournal() {
-	if g.file == nil {
-		g.includes = g.store.journals.end()
-	}
 }
 
 // tidy leaves the log durable and within its bounds.

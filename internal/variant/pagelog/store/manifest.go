@@ -15,16 +15,15 @@ const (
 	draftName    = "manifest.draft"
 	// A format begins the manifest, and is the version of every file that it lists. A later
 	// format must keep the checksum at the manifest's end, which tells it from damage.
+	lazyFormat = "ledgerline page log 5\n"
+	// eagerFormat is that from before rules 8, and is only read. Its journals have every checkpoint whole, so the two marks are the same.
 	eagerFormat = "ledgerline page log 4\n"
-	lazyFormat  = "ledgerline page log 5\n"
 )
 
 // manifest says what is durable. Every byte that it lists was synced before it was, so
 // anything wrong with one is damage; and whatever it does not list is ignored.
 type manifest struct {
 	filterKey keyed.Key
-	// lazy says that passes fill the journals. Only then may pages have supplements. Otherwise the journals have every checkpoint whole, and the two marks are the same.
-	lazy bool
 	// The files lack nothing up to the checkpoint oldest, and hold nothing from after newest.
 	oldest, newest uint64
 	// lastFile is the highest number that a file has had. Frames name places in the log, so none may be used again.
@@ -38,7 +37,7 @@ type extent struct {
 	file       fileNumber
 	start, end int64
 	// includes says that a segment's pages have every change that was journalled before it. It is zero if that is not known.
-	// It serves the frames that name no place in the log.
+	// It serves an eager store's frames, which name no place in the log.
 	includes position
 }
 
@@ -47,20 +46,14 @@ func (e extent) address() address {
 }
 
 func (m *manifest) write(disk Disk) error {
-	format := eagerFormat
-	if m.lazy {
-		format = lazyFormat
-	}
-	encoded := append([]byte(format), m.filterKey[:]...)
+	encoded := append([]byte(lazyFormat), m.filterKey[:]...)
 	encoded = text.AppendUint(encoded, m.oldest)
 	encoded = appendExtents(encoded, m.segments)
 	encoded = appendExtents(encoded, m.journals)
 	for _, e := range m.segments {
 		encoded = text.AppendInt(text.AppendUint(encoded, uint64(e.includes.file)), e.includes.offset)
 	}
-	if m.lazy {
-		encoded = text.AppendUint(text.AppendUint(encoded, m.newest), uint64(m.lastFile))
-	}
+	encoded = text.AppendUint(text.AppendUint(encoded, m.newest), uint64(m.lastFile))
 	draft, err := disk.Create(draftName)
 	if err != nil {
 		return err
@@ -90,8 +83,7 @@ func readManifest(disk Disk) (m manifest, err error) {
 	}
 	fields := text.Fields(encoded)
 	found := fields.Take(uint64(len(lazyFormat)))
-	m.lazy = found == lazyFormat
-	if !m.lazy && found != eagerFormat {
+	if found != lazyFormat && found != eagerFormat {
 		return m, fmt.Errorf("%w: %q", variant.ErrForeignFormat, found)
 	}
 	copy(m.filterKey[:], fields.Take(uint64(len(m.filterKey))))
@@ -102,7 +94,7 @@ func readManifest(disk Disk) (m manifest, err error) {
 	for i := range m.segments {
 		m.segments[i].includes = position{fileNumber(fields.Uint()), fields.Int()}
 	}
-	if m.lazy {
+	if found == lazyFormat {
 		m.newest = fields.Uint()
 		m.lastFile = fileNumber(fields.Uint())
 	}

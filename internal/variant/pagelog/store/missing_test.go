@@ -142,8 +142,6 @@ func TestNoManifestListsWhatACopyLacks(t *testing.T) {
 	}
 	s, err := open()
 	must(t, err)
-	s.Switch()
-	settle(t, s)
 	must(t, s.Apply(1, put("e1", "before")))
 	must(t, s.Flush())
 	names, err := filepath.Glob(filepath.Join(dir, "*"+journalSuffix))

@@ -125,7 +125,6 @@ func newStore(options Options, m manifest) *Store {
 		replayed:        len(m.journals) > 0,
 		standing:        m,
 		applied:         m.oldest,
-		lazy:            m.lazy,
 		lap:             lap{phase: options.Phase},
 		workWanted:      make(chan struct{}, 1),
 		closing:         make(chan struct{}),
@@ -135,7 +134,7 @@ func newStore(options Options, m manifest) *Store {
 	s.maxPageDeltaBytes = int(min(max(options.MemoryBytes/pageDeltaShare, stepBytes), mostPageDeltaBytes))
 	s.mixer = keyed.NewMixer()
 	s.builder.mixer = s.mixer
-	s.builder.stamp = firstStamp(m.lazy)
+	s.builder.stamp = saved.next()
 	s.pass = pass{table: len(s.tables), began: time.Now(), head: options.Phase}
 	s.marks.Store(&marks{m.oldest, m.newest})
 	s.lastFile.Store(uint32(m.lastFile))

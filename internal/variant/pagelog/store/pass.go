@@ -24,19 +24,7 @@ type stamp byte
 // saved is the stamp of a change that needs no pass.
 const saved stamp = 0
 
-func firstStamp(lazy bool) stamp {
-	if lazy {
-		return saved + 1
-	}
-	return saved
-}
-
-func (s stamp) next() stamp {
-	if s == saved {
-		return saved
-	}
-	return s%math.MaxUint8 + 1
-}
+func (s stamp) next() stamp { return s%math.MaxUint8 + 1 }
 
 // pass is one walk through the deltas, which journals the changes that came in the period before it and are still there. The others have
 // reached a page, or were overwritten by a checkpoint that the host keeps. Its end moves the oldest mark to its beginning.
@@ -88,9 +76,6 @@ func (s *Store) nextPass() error {
 // advancePass writes about one frame, or ends the pass.
 func (s *Store) advancePass() error {
 	p := &s.pass
-	if p.stamp == saved {
-		p.table = len(s.tables)
-	}
 	changes := s.gathered[:0]
 	for pages := 0; s.isPassing() && len(changes) < frameBytes && pages < passStepPages; {
 		s.tables[p.table].index.Load().each(p.from, func(at slot) bool {
@@ -128,39 +113,4 @@ func (s *Store) journal(changes record.Batch) error {
 	err := s.journals.write(changes)
 	s.lap.owe(s, s.journals.openBytes()-before)
 	return err
-}
-
-// drain journals what is queued, and returns the checkpoint that was the last to be applied.
-func (s *Store) drain() (applied uint64, err error) {
-	s.mu.Lock()
-	queued, applied := s.queued, s.applied
-	s.queued = nil
-	s.mu.Unlock()
-	for _, changes := range queued {
-		if err == nil {
-			err = s.journal(changes)
-		}
-		s.deltaBytes.Add(-int64(len(changes)))
-	}
-	signal(s.drained)
-	return applied, err
-}
-
-// becomeLazy ends the open segment, so that every later page is known to be newer than the frames that name no place.
-func (s *Store) becomeLazy() error {
-	err := s.finishPass()
-	if err != nil {
-		return err
-	}
-	s.mu.Lock()
-	s.lazy = true
-	s.builder.stamp = firstStamp(true)
-	s.standing.oldest = s.applied
-	s.mu.Unlock()
-	_, err = s.drain()
-	if err != nil {
-		return err
-	}
-	s.standing.lazy = true
-	return s.log.seal()
 }

@@ -70,9 +70,9 @@ func newHistory(checkpoints uint64) *history {
 }
 
 // run applies the checkpoints after the oldest mark, and cuts the power at about one change to the disk in so many.
-func (h *history) run(t *testing.T, disk *memoryDisk, switchAt uint64, oneIn int) (cuts []powerCut) {
+func (h *history) run(t *testing.T, disk *memoryDisk, oneIn int) (cuts []powerCut) {
 	var running atomic.Pointer[Store]
-	random := rand.New(rand.NewPCG(switchAt, 1))
+	random := rand.New(rand.NewPCG(0, 1))
 	disk.changing = func() {
 		s := running.Load()
 		if s == nil {
@@ -85,9 +85,6 @@ func (h *history) run(t *testing.T, disk *memoryDisk, switchAt uint64, oneIn int
 	running.Store(s)
 	oldest, _ := s.Marks()
 	for number := oldest + 1; number < uint64(len(h.checkpoints)); number++ {
-		if number >= switchAt {
-			s.Switch()
-		}
 		if len(drawLoad(number)) > 0 {
 			must(t, s.Load(drawLoad(number)))
 		}
@@ -105,8 +102,8 @@ func (h *history) run(t *testing.T, disk *memoryDisk, switchAt uint64, oneIn int
 	return cuts
 }
 
-// check recovers as the host does, and returns the marks that it found.
-func (h *history) check(t *testing.T, c powerCut) marks {
+// check recovers as the host does.
+func (h *history) check(t *testing.T, c powerCut) {
 	s := mustOpen(t, c.disk)
 	found := *s.marks.Load()
 	if found.oldest < c.promised.oldest || found.newest < c.promised.newest {
@@ -126,27 +123,16 @@ func (h *history) check(t *testing.T, c powerCut) marks {
 	if !maps.Equal(got, want) {
 		t.Fatalf("a store with marks %v has other records than the newer checkpoint", found)
 	}
-	return found
 }
 
 func TestPowerCutAtAnyMoment(t *testing.T) {
 	const checkpoints = 40
 	h := newHistory(checkpoints)
-	for name, switchAt := range map[string]uint64{"eager": checkpoints + 1, "switching": checkpoints / 2, "lazy": 0} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			cuts := h.run(t, newMemoryDisk(), switchAt, 8)
-			// A store that has crashed must bear another crash.
-			again := cutPower(t, cuts[len(cuts)*3/4].disk, rand.New(rand.NewPCG(1, 1)))
-			for _, c := range append(cuts, h.run(t, again, switchAt, 8)...) {
-				found := h.check(t, c)
-				m, err := readManifest(c.disk)
-				must(t, err)
-				if m.lazy && found.newest+1 < switchAt {
-					t.Fatalf("the new format was written at checkpoint %d, before the switch", found.newest)
-				}
-			}
-		})
+	cuts := h.run(t, newMemoryDisk(), 8)
+	// A store that has crashed must bear another crash.
+	again := cutPower(t, cuts[len(cuts)*3/4].disk, rand.New(rand.NewPCG(1, 1)))
+	for _, c := range append(cuts, h.run(t, again, 8)...) {
+		h.check(t, c)
 	}
 }
 
@@ -163,64 +149,50 @@ func rewriteNow(t *testing.T, s *Store, key string) {
 // The middle value never reaches a journal, so the first must not be replayed over its page. The last must be.
 func TestReplayTellsWhichIsNewerOfAPageAndAFrame(t *testing.T) {
 	random := rand.New(rand.NewPCG(8, 8))
-	for _, switchAt := range []uint64{1, 2} {
-		disk := newMemoryDisk()
-		for number, value := range []string{1: "journalled", 2: "only in a page", 3: "journalled again", 4: "in another page"} {
-			if number == 0 {
-				continue
-			}
-			s := mustOpen(t, disk)
-			if uint64(number) >= switchAt {
-				s.Switch()
-				settle(t, s)
-			}
-			must(t, s.Apply(uint64(number), put("e1", value)))
-			if number%2 == 0 {
-				rewriteNow(t, s, "e1")
-			}
-			must(t, s.Flush())
-			abandon(t, s)
-			disk = cutPower(t, disk, random)
-			s = mustOpen(t, disk)
-			got, err := contents(s)
-			must(t, err)
-			abandon(t, s)
-			if got["e1"] != value {
-				t.Fatalf("with the switch at %d, got %q for %q", switchAt, got["e1"], value)
-			}
+	disk := newMemoryDisk()
+	for number, value := range []string{1: "journalled", 2: "only in a page", 3: "journalled again", 4: "in another page"} {
+		if number == 0 {
+			continue
+		}
+		s := mustOpen(t, disk)
+		must(t, s.Apply(uint64(number), put("e1", value)))
+		if number%2 == 0 {
+			rewriteNow(t, s, "e1")
+		}
+		must(t, s.Flush())
+		abandon(t, s)
+		disk = cutPower(t, disk, random)
+		s = mustOpen(t, disk)
+		got, err := contents(s)
+		must(t, err)
+		abandon(t, s)
+		if got["e1"] != value {
+			t.Fatalf("got %q for %q", got["e1"], value)
 		}
 	}
 }
 
 func TestReplayWritesNothingAndLeavesOutWhatPagesHave(t *testing.T) {
-	for _, lazy := range []bool{false, true} {
-		disk := newMemoryDisk()
-		s, err := Open(Options{Disk: disk, Reader: memoryReader{disk}, MemoryBytes: 1 << 30})
-		must(t, err)
-		if lazy {
-			s.Switch()
-			settle(t, s)
-		}
-		must(t, errors.Join(s.Apply(1, put("e1", "in both")), s.Apply(2, put("p1", "journalled")), s.Flush()))
-		rewriteNow(t, s, "e1")
-		must(t, s.Flush())
-		abandon(t, s)
-		changes := 0
-		disk.changing = func() { changes++ }
-		s = mustOpen(t, disk)
-		abandon(t, s)
-		// Open syncs the folder.
-		if changes != 1 || s.tables['e'].find("e1").delta() != "" || s.tables['p'].find("p1").delta().count() != 1 {
-			t.Errorf("lazy %t: %d changes to the disk, and %d bytes of deltas", lazy, changes, s.deltaBytes.Load())
-		}
+	disk := newMemoryDisk()
+	s, err := Open(Options{Disk: disk, Reader: memoryReader{disk}, MemoryBytes: 1 << 30})
+	must(t, err)
+	must(t, errors.Join(s.Apply(1, put("e1", "in both")), s.Apply(2, put("p1", "journalled")), s.Flush()))
+	rewriteNow(t, s, "e1")
+	must(t, s.Flush())
+	abandon(t, s)
+	changes := 0
+	disk.changing = func() { changes++ }
+	s = mustOpen(t, disk)
+	abandon(t, s)
+	// Open syncs the folder.
+	if changes != 1 || s.tables['e'].find("e1").delta() != "" || s.tables['p'].find("p1").delta().count() != 1 {
+		t.Errorf("%d changes to the disk, and %d bytes of deltas", changes, s.deltaBytes.Load())
 	}
 }
 
 func TestShortLivedValuesNeverReachTheDisk(t *testing.T) {
 	disk := newMemoryDisk()
 	s := mustOpen(t, disk)
-	s.Switch()
-	settle(t, s)
 	must(t, s.withLog(func() error {
 		err := s.Apply(1, put("e1", "fleeting"))
 		s.beginPass()
@@ -242,33 +214,25 @@ func TestShortLivedValuesNeverReachTheDisk(t *testing.T) {
 
 // The lock of the log stands for a write that the device keeps waiting.
 func TestOnlyMemoryMakesApplyWaitForTheDisk(t *testing.T) {
-	for _, lazy := range []bool{false, true} {
-		disk := newMemoryDisk()
-		s := mustOpen(t, disk)
-		if lazy {
-			s.Switch()
-			settle(t, s)
-		}
-		s.logMu.Lock()
-		number := uint64(1)
-		for ; s.deltaBytes.Load() <= s.maxDeltaBytes; number++ {
-			must(t, s.Apply(number, drawCheckpoint(number)))
-		}
-		done := make(chan error)
-		go func() { done <- s.Apply(number, nil) }()
-		for disk.pressed.Load() != 1.0 {
-			runtime.Gosched()
-		}
-		s.logMu.Unlock()
-		must(t, errors.Join(<-done, s.Close()))
+	disk := newMemoryDisk()
+	s := mustOpen(t, disk)
+	s.logMu.Lock()
+	number := uint64(1)
+	for ; s.deltaBytes.Load() <= s.maxDeltaBytes; number++ {
+		must(t, s.Apply(number, drawCheckpoint(number)))
 	}
+	done := make(chan error)
+	go func() { done <- s.Apply(number, nil) }()
+	for disk.pressed.Load() != 1.0 {
+		runtime.Gosched()
+	}
+	s.logMu.Unlock()
+	must(t, errors.Join(<-done, s.Close()))
 }
 
 func TestAnIdleStoreMovesItsMarksInTwoPeriods(t *testing.T) {
 	disk := newMemoryDisk()
 	s := mustOpen(t, disk)
-	s.Switch()
-	settle(t, s)
 	must(t, s.Apply(1, put("e1", "alone")))
 	for range 2 {
 		s.logMu.Lock()

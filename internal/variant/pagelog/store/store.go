@@ -47,8 +47,7 @@ func (t *table) find(key string) slot { return t.index.Load().find(key) }
 // Store is a durable ordered set of records, whose keys begin with a byte below 0xff.
 // Its methods are called one at a time, and its readers work at any time.
 //
-// Apply writes nothing, and holds no lock that is held while the disk is written. A store is eager until it is told of the switch
-// to rules 8: it journals every checkpoint whole, as release 0.6.0 needs. From then on it is lazy, and leaves that to passes.
+// Apply writes nothing, and holds no lock that is held while the disk is written.
 type Store struct {
 	disk      Disk
 	filterKey keyed.Key
@@ -79,9 +78,7 @@ type Store struct {
 
 	lastFile atomic.Uint32
 	marks    atomic.Pointer[marks]
-	// switched says that the store may become lazy.
-	switched atomic.Bool
-	// deltaBytes is the memory that all deltas and the queue hold. Apply waits while it is above maxDeltaBytes.
+	// deltaBytes is the memory that all deltas hold. Apply waits while it is above maxDeltaBytes.
 	deltaBytes                     atomic.Int64
 	maxDeltaBytes, maxJournalBytes int64
 
@@ -98,9 +95,6 @@ type Store struct {
 	periodBytes int64
 	// lastFullness is what tend last found.
 	lastFullness float64
-	// queued are the checkpoints that the journal lacks, unless the store is lazy.
-	queued []record.Batch
-	lazy   bool
 	// bloated has a key of each page that should be rewritten at once.
 	bloated []string
 
@@ -119,9 +113,6 @@ func (s *Store) Marks() (oldest, newest uint64) {
 	m := s.marks.Load()
 	return m.oldest, m.newest
 }
-
-// Switch lets the store write what release 0.6.0 cannot open.
-func (s *Store) Switch() { s.switched.Store(true) }
 
 // Apply moves the store to a checkpoint. Every few times it checks that the files are still whole, and after any failure, which their loss may have caused.
 func (s *Store) Apply(checkpoint uint64, changes record.Batch) error {
@@ -145,10 +136,6 @@ func (s *Store) apply(checkpoint uint64, changes record.Batch) error {
 	defer s.mu.Unlock()
 	if s.failure != nil {
 		return s.failure
-	}
-	if !s.lazy && len(changes) > 0 {
-		s.queued = append(s.queued, changes)
-		s.deltaBytes.Add(int64(len(changes)))
 	}
 	s.hold(changes, s.coresForApply())
 	s.appliedAt = time.Now()
@@ -264,7 +251,6 @@ func (s *Store) withLog(work func() error) error {
 	defer s.logMu.Unlock()
 	err := s.failed()
 	if err == nil {
-		s.log.noteJournal()
 		err = work()
 	}
 	if cap(s.gathered) > stepBytes {
@@ -424,17 +410,13 @@ func (s *Store) Flush() error {
 // commit syncs the journal, writes a manifest, and drops the journals that the lap has outrun. It is called when no segment is open.
 func (s *Store) commit() error {
 	m := &s.standing
-	applied, err := s.drain()
-	if err == nil {
-		err = s.journals.sync()
-	}
+	err := s.journals.sync()
 	if err != nil {
 		return err
 	}
-	m.newest = max(m.newest, applied)
-	if !m.lazy {
-		m.oldest = applied
-	}
+	s.mu.Lock()
+	m.newest = max(m.newest, s.applied)
+	s.mu.Unlock()
 	unlisted := s.journals.unlist()
 	m.journals = s.journals.extents()
 	m.lastFile = fileNumber(s.lastFile.Load())

@@ -86,7 +86,6 @@ func TestReadsWhilePagesMove(t *testing.T) {
 	disk := newMemoryDisk()
 	s := mustOpen(t, disk)
 	const every = 50
-	s.Switch()
 	var steady record.Batch
 	for n := 0; n < keysInTable; n += every {
 		steady.Put([]byte(keyOf('e', n)+"!"), []byte("steady"))

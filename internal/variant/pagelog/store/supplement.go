@@ -9,7 +9,7 @@ import (
 	"ledgerline/internal/variant/pagelog/text"
 )
 
-// supplement is a sorted batch of the changes that a page lacks, which a lazy store has written in place of a new page. That is how a store
+// supplement is a sorted batch of the changes that a page lacks, which has been written in place of a new page. That is how a store
 // much larger than its memory avoids writing kilobytes for each scattered change. The next supplement has this one's changes too,
 // so a page never takes more than two reads, and a filter spares most lookups the second. In memory it follows its page in one string.
 type supplement string
@@ -61,7 +61,7 @@ func (s supplement) get(key string) (shelf.Entry, bool) {
 }
 
 // takesSupplements leaves out the tables whose pages are mostly in memory, which are searched too often to bear it.
-func (s *Store) takesSupplements(t *table) bool { return s.standing.lazy && !t.favoured }
+func (t *table) takesSupplements() bool { return !t.favoured }
 
 // isWorthSupplementing weighs a page against its supplement. If that grows by d at each lap, and the page costs p,
 // the fewest bytes are written by replacing the page when the supplement has reached the root of 2pd.

@@ -24,12 +24,8 @@ type scatteredStore struct {
 
 const scatteredKeys = 3000
 
-func newScatteredStore(t *testing.T, disk *memoryDisk, lazy bool) *scatteredStore {
+func newScatteredStore(t *testing.T, disk *memoryDisk) *scatteredStore {
 	s := &scatteredStore{Store: mustOpen(t, disk), t: t, random: rand.New(rand.NewPCG(9, 9)), want: map[string]string{}}
-	if lazy {
-		s.Switch()
-		settle(t, s.Store)
-	}
 	var records record.Batch
 	for _, table := range []byte("ep") {
 		for n := 0; n < scatteredKeys; n += 2 {
@@ -105,7 +101,7 @@ func (s *scatteredStore) checkReads() {
 
 func TestReadsSeeSupplementsAndDeltasOverThem(t *testing.T) {
 	disk := newMemoryDisk()
-	s := newScatteredStore(t, disk, true)
+	s := newScatteredStore(t, disk)
 	supplemented := 0
 	for turn := range 60 {
 		s.change(150)
@@ -137,7 +133,7 @@ func TestReadsSeeSupplementsAndDeltasOverThem(t *testing.T) {
 func TestCleaningKeepsSupplements(t *testing.T) {
 	for _, ofSupplement := range []bool{false, true} {
 		disk := newMemoryDisk()
-		s := newScatteredStore(t, disk, true)
+		s := newScatteredStore(t, disk)
 		must(t, s.Flush())
 		s.change(150)
 		must(t, s.withLog(s.sweep))
@@ -165,20 +161,23 @@ func TestCleaningKeepsSupplements(t *testing.T) {
 	}
 }
 
-func TestOnlyALazyStoreWritesSupplementsAndTheySaveBytes(t *testing.T) {
+func TestSupplementsSaveBytes(t *testing.T) {
 	written := map[bool]int64{}
-	for _, lazy := range []bool{false, true} {
+	for _, takesThem := range []bool{false, true} {
 		disk := newMemoryDisk()
-		s := newScatteredStore(t, disk, lazy)
+		s := newScatteredStore(t, disk)
+		s.logMu.Lock()
+		s.tables['e'].favoured, s.tables['p'].favoured = !takesThem, !takesThem
+		s.logMu.Unlock()
 		for range 5 {
 			s.change(60)
 			must(t, s.withLog(s.sweep))
 		}
-		if (s.supplementedPages() > 0) != lazy {
-			t.Errorf("lazy %t: %d supplements", lazy, s.supplementedPages())
+		if (s.supplementedPages() > 0) != takesThem {
+			t.Errorf("%d supplements", s.supplementedPages())
 		}
 		must(t, s.Close())
-		written[lazy] = disk.writtenBytes
+		written[takesThem] = disk.writtenBytes
 	}
 	if 2*written[true] > written[false] {
 		t.Errorf("%d bytes were written with supplements, and %d without", written[true], written[false])

@@ -77,17 +77,12 @@ func (s *Store) fullness() float64 {
 
 // tend does one piece of each kind of work that is due, and reports whether there was any.
 func (s *Store) tend() (worked bool, err error) {
-	if s.switched.Load() && !s.standing.lazy {
-		return true, s.becomeLazy()
-	}
-	_, err = s.drain()
-	if err == nil && s.journals.openBytes() > s.journalRoomBytes()/journalFraction {
+	if s.journals.openBytes() > s.journalRoomBytes()/journalFraction {
 		err = s.journals.close()
 	}
 	if err != nil {
 		return false, err
 	}
-	s.log.noteJournal()
 	fullness := s.fullness()
 	s.mu.Lock()
 	bloated := s.bloated
@@ -120,10 +115,7 @@ func (s *Store) tend() (worked bool, err error) {
 
 // sweep makes a whole lap at once, carries nothing, and drops the journals.
 func (s *Store) sweep() error {
-	_, err := s.drain()
-	if err == nil {
-		err = s.journals.close()
-	}
+	err := s.journals.close()
 	for end := s.lap.oneLapOn(); err == nil && s.lap.isBefore(end); {
 		err = s.advance(false)
 	}
@@ -142,7 +134,7 @@ func (s *Store) heavyFor(bytes int64) (heavy int) {
 	var bytesByWeight [wholeWeight / lightFraction]int64
 	deltas := 0
 	for i := range s.tables {
-		if s.takesSupplements(&s.tables[i]) {
+		if s.tables[i].takesSupplements() {
 			continue
 		}
 		s.tables[i].index.Load().each("", func(at slot) bool {
@@ -186,7 +178,7 @@ func (s *Store) advance(mayCarry bool) error {
 		deltaBytes := int64(at.delta().size())
 		switch {
 		case deltaBytes == 0:
-		case s.takesSupplements(t):
+		case t.takesSupplements():
 			next.addToSupplement(at, t.index.Load().lowerOf(at.delta().at(0).Key))
 		case mayCarry && weightOf(deltaBytes, passed) < l.heavy && deltaBytes <= l.carryBytes:
 			l.carryBytes -= deltaBytes
@@ -212,8 +204,7 @@ func (s *Store) advance(mayCarry bool) error {
 	return s.sealAndClean()
 }
 
-// carry writes some pages' deltas to the open journal. A queued checkpoint that follows them there may be older, but then
-// so do all later ones, before the next commit.
+// carry writes some pages' deltas to the open journal.
 func (s *Store) carry(light []slot) error {
 	changes := s.gathered[:0]
 	for _, at := range light {
