@@ -5854,6 +5854,8 @@ type Status struct {
 	OffChain bool `protobuf:"varint,72,opt,name=off_chain,json=offChain,proto3" json:"off_chain,omitempty"`
 	// Its resync waits for another copy, since too few vouch for a range.
 	AwaitsFellow bool `protobuf:"varint,360,opt,name=awaits_fellow,json=awaitsFellow,proto3" json:"awaits_fellow,omitempty"`
+	// Its store has more sessions, handles and leases than it has memory for.
+	ShortOfMemory bool `protobuf:"varint,2265,opt,name=short_of_memory,json=shortOfMemory,proto3" json:"short_of_memory,omitempty"`
 	// Present from its start until its store has been opened and mended.
 	Opening *Opening `protobuf:"bytes,930,opt,name=opening,proto3" json:"opening,omitempty"`
 	// It can serve the checkpoints after this one.
@@ -5941,6 +5943,13 @@ func (x *Status) GetOffChain() bool {
 func (x *Status) GetAwaitsFellow() bool {
 	if x != nil {
 		return x.AwaitsFellow
+	}
+	return false
+}
+
+func (x *Status) GetShortOfMemory() bool {
+	if x != nil {
+		return x.ShortOfMemory
 	}
 	return false
 }
@@ -7781,6 +7790,8 @@ type Process struct {
 	// An executor's or a monitor's disk has no more than its reserve left, or no more than half of that.
 	ShortOfSpace bool `protobuf:"varint,623,opt,name=short_of_space,json=shortOfSpace,proto3" json:"short_of_space,omitempty"`
 	NearlyFull   bool `protobuf:"varint,624,opt,name=nearly_full,json=nearlyFull,proto3" json:"nearly_full,omitempty"`
+	// It has no more than a quarter.
+	AllButFull bool `protobuf:"varint,2266,opt,name=all_but_full,json=allButFull,proto3" json:"all_but_full,omitempty"`
 	// About how much that disk has free beyond its reserve.
 	RoomBytes *uint64 `protobuf:"varint,1390,opt,name=room_bytes,json=roomBytes,proto3,oneof" json:"room_bytes,omitempty"`
 	// How much of its disk an executor may fill with checkpoints for others.
@@ -7994,6 +8005,13 @@ func (x *Process) GetShortOfSpace() bool {
 func (x *Process) GetNearlyFull() bool {
 	if x != nil {
 		return x.NearlyFull
+	}
+	return false
+}
+
+func (x *Process) GetAllButFull() bool {
+	if x != nil {
+		return x.AllButFull
 	}
 	return false
 }
@@ -9713,7 +9731,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"statements\x18\x01 \x03(\v2\x1a.ledgerline.wire.StatementR\n" +
 	"statements\x122\n" +
 	"\x06belied\x18\x02 \x01(\v2\x1a.ledgerline.wire.StatementR\x06belied\x124\n" +
-	"\x05range\x18\xe6\x01 \x01(\v2\x1d.ledgerline.wire.RangeRequestR\x05range\"\xd4\x05\n" +
+	"\x05range\x18\xe6\x01 \x01(\v2\x1d.ledgerline.wire.RangeRequestR\x05range\"\xfd\x05\n" +
 	"\x06Status\x123\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x1d.ledgerline.wire.Status.PhaseR\x05phase\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12:\n" +
@@ -9722,7 +9740,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"durability\x12\x1a\n" +
 	"\bstranded\x18G \x01(\bR\bstranded\x12\x1b\n" +
 	"\toff_chain\x18H \x01(\bR\boffChain\x12$\n" +
-	"\rawaits_fellow\x18\xe8\x02 \x01(\bR\fawaitsFellow\x123\n" +
+	"\rawaits_fellow\x18\xe8\x02 \x01(\bR\fawaitsFellow\x12'\n" +
+	"\x0fshort_of_memory\x18\xd9\x11 \x01(\bR\rshortOfMemory\x123\n" +
 	"\aopening\x18\xa2\a \x01(\v2\x18.ledgerline.wire.OpeningR\aopening\x12\x1d\n" +
 	"\n" +
 	"kept_after\x18\x04 \x01(\x04R\tkeptAfter\x12\x1d\n" +
@@ -9882,7 +9901,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x06millis\x18\x03 \x01(\x04R\x06millis\"H\n" +
 	"\x05Reach\x12\x1c\n" +
 	"\tcertified\x18\x01 \x01(\x04R\tcertified\x12!\n" +
-	"\frecovered_at\x18\x02 \x01(\x04R\vrecoveredAt\"\x87\a\n" +
+	"\frecovered_at\x18\x02 \x01(\x04R\vrecoveredAt\"\xaa\a\n" +
 	"\aProcess\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12\x10\n" +
@@ -9915,7 +9934,9 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05unfit\x18R \x01(\tR\x05unfit\x12%\n" +
 	"\x0eshort_of_space\x18\xef\x04 \x01(\bR\fshortOfSpace\x12 \n" +
 	"\vnearly_full\x18\xf0\x04 \x01(\bR\n" +
-	"nearlyFull\x12#\n" +
+	"nearlyFull\x12!\n" +
+	"\fall_but_full\x18\xda\x11 \x01(\bR\n" +
+	"allButFull\x12#\n" +
 	"\n" +
 	"room_bytes\x18\xee\n" +
 	" \x01(\x04H\x00R\troomBytes\x88\x01\x01\x12#\n" +

@@ -22,14 +22,16 @@ type branch struct {
 
 	// oldest is when the buffer took its first change.
 	oldest time.Time
-	// slot is its place on the wheel.
-	slot int
+	// slot is its slot on the wheel, and place its position there.
+	slot, place int
 	// isUnsaved says that the buffer has changes which the spool lacks. They all came after the checkpoint savedThrough.
 	isUnsaved    bool
 	savedThrough uint64
 	spooled      spooling
 	// isOnWheel, isDue and isToBeSpooled say that it is in those lists of the tree.
 	isOnWheel, isDue, isToBeSpooled bool
+	// isMoving says that its next drain should leave none of its extents where it is.
+	isMoving bool
 	// dueSince is the tree's laps when it became due.
 	dueSince float64
 	// draining is set while a drain has the branch, and for good once it has left the level.

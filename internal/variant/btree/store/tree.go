@@ -23,7 +23,6 @@ import (
 
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/variant"
-	"ledgerline/meta"
 )
 
 // Tree is an open store. Peek, Fetch and Scan may be called at any time from any goroutine.
@@ -53,8 +52,6 @@ type Tree struct {
 	edition atomic.Uint64
 
 	isClosing atomic.Bool
-	// isLayered says that the newer format may be written. It is set under mu, and for good.
-	isLayered atomic.Bool
 
 	// committing is held for the whole of a save, and is taken before mu.
 	committing sync.Mutex
@@ -76,11 +73,14 @@ type Tree struct {
 	// due lists the branches to drain, in the order in which they became so.
 	due      []*branch
 	drainers int
-	// swollen has every branch that is, and some that were. plans counts those made.
+	// swollen has every branch that is, and some that were.
 	swollen map[*branch]bool
-	plans   int
-	wheel   wheel
-	loose   loose
+	// plans counts those that have sampled the other branches. The last did so at the checkpoint sampledAt.
+	plans     int
+	sampledAt uint64
+	wheel     wheel
+	loose     loose
+	shrinking shrinking
 	// toSpool lists the branches that the next save adds to the spool.
 	toSpool []*branch
 	// isSaving says that a goroutine saves in the background, and wantsCommit that its next save should commit.
@@ -133,7 +133,6 @@ func open(options variant.Options, d disk) (*Tree, error) {
 	}
 	t.drained.L = &t.mu
 	t.serial.Store(saved.serial)
-	t.isLayered.Store(saved.isLayered)
 	err = d.openLeaves()
 	if err != nil {
 		return nil, err
@@ -194,25 +193,6 @@ func (t *Tree) Marks() (oldest, newest uint64) {
 	return t.oldest, t.newest
 }
 
-// Switched implements variant.Converter.
-func (t *Tree) Switched(rules meta.Rules) error {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if rules < layeredRules || t.isLayered.Swap(true) {
-		return nil
-	}
-	// These were left for a commit that would have spooled them all.
-	for b := range t.level.Load().all() {
-		if b.isUnsaved {
-			t.makeSpooled(b)
-		}
-	}
-	return nil
-}
-
-// layeredRules came with the layered format.
-const layeredRules meta.Rules = 8
-
 // Apply adds a sorted batch, and makes the tree that checkpoint.
 func (t *Tree) Apply(checkpoint uint64, changes record.Batch) error {
 	return t.change(len(changes), maxBufferBytes, func() {
@@ -262,7 +242,8 @@ func (t *Tree) add(changes record.Batch, minGraftBytes int, after uint64) {
 // of a resync are drained side by side, and none is copied from one buffer to the next meanwhile.
 func (t *Tree) graft(b *branch, records record.Batch, after uint64) {
 	first, _, _ := records.Next()
-	grafted := newBranch(slices.Clone(first.Key), contents{buffer: adopt(records)})
+	// The records may be a small part of a batch, all of which they would keep alive.
+	grafted := newBranch(slices.Clone(first.Key), contents{buffer: adopt(slices.Clone(records))})
 	grafted.oldest = t.now()
 	t.noteUnsaved(grafted, after)
 	t.noteGrowth(grafted, grafted.contents.Load().buffer.memory())
@@ -287,6 +268,9 @@ func (t *Tree) Close() error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.closed = true
+	if t.wheel.timer != nil {
+		t.wheel.timer.Stop()
+	}
 	t.press()
 	return errors.Join(err, t.disk.close(), t.leaves.Close())
 }
