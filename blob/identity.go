@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"ledgerline/client"
 )
@@ -15,6 +16,15 @@ const malformedAddress = "an address that could not be opened"
 
 // Identity tells the store that was opened from any other, and from a copy that has taken its address.
 func (s *Store) Identity() string { return s.id + "/" + s.firstEdition }
+
+// PresentIdentity is the Identity of the cluster's store, or "" if it has none.
+func PresentIdentity(ctx context.Context, c *client.Client) (string, error) {
+	a, err := assignmentOrNone(ctx, c, 0)
+	if err != nil || a.ID == "" {
+		return "", err
+	}
+	return a.ID + "/" + a.Edition, nil
+}
 
 // Address is the folder or bucket at which this machine reaches the store.
 func (s *Store) Address() string { return withoutLastSlash(s.where) }
@@ -54,12 +64,26 @@ func OtherAddress(ctx context.Context, c *client.Client, where string) (string, 
 
 func otherAddress(where, assigned string) string {
 	where = withoutLastSlash(where)
-	opened, _ := os.Stat(where) // a bucket is the same file as nothing
-	named, _ := os.Stat(assigned)
-	if where == withoutLastSlash(assigned) || os.SameFile(opened, named) {
+	if where == withoutLastSlash(assigned) || isSameFolder(where, assigned, os.Stat) {
 		return ""
 	}
 	return where
+}
+
+// isSameFolder takes the silence of a share for a no.
+func isSameFolder(a, b string, stat func(string) (os.FileInfo, error)) bool {
+	verdict := make(chan bool, 1)
+	go func() {
+		first, _ := stat(a) // a bucket is the same file as nothing
+		second, _ := stat(b)
+		verdict <- os.SameFile(first, second)
+	}()
+	select {
+	case isSame := <-verdict:
+		return isSame
+	case <-time.After(stallTime / 6):
+		return false
+	}
 }
 
 func withoutLastSlash(address string) string { return cmp.Or(strings.TrimRight(address, "/"), address) }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -139,4 +140,12 @@ func HasSearched(c *Client, name string) bool {
 	defer c.siblings.mu.Unlock()
 	t := c.siblings.turns[errand{name, true}]
 	return t != nil && t.client == c
+}
+
+// StatusTime is what one survey gives a gateway.
+const StatusTime = statusTime
+
+// CheckAnnounced is a step in the making of a volume in the second cell.
+func CheckAnnounced(ctx context.Context, c *Client) error {
+	return c.cells()[0].checkAnnounced(ctx, c.cells()[1])
 }

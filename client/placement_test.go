@@ -3,9 +3,11 @@ package client_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"ledgerline/client"
 	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/meta"
 )
 
 func TestANewVolumeGoesToACellWithTheMostRoom(t *testing.T) {
@@ -22,4 +24,12 @@ func TestANewVolumeGoesToACellWithTheMostRoom(t *testing.T) {
 	if volumes["cell-1"] != 2 || volumes["cell-2"] != 2 {
 		t.Errorf("the first cell is full and the others are about equal, but the volumes went to %v", volumes)
 	}
+}
+
+func TestAGatewaysStallFailsNoNewVolume(t *testing.T) {
+	cells, u := threeCells(t)
+	hung := &cells[0].Gateways[0].Hung
+	hung.Store(true)
+	time.AfterFunc(2*client.StatusTime, func() { hung.Store(false) })
+	expect(t, client.CheckAnnounced(t.Context(), u.client), meta.OK)
 }

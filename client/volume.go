@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	forwards "ledgerline/internal/core/forward"
 	"ledgerline/meta"
@@ -212,6 +213,11 @@ func (c *cell) checkAnnounced(ctx context.Context, to *cell) error {
 		return nil
 	}
 	status, _, err := c.survey(ctx)
+	// One survey gives each gateway less time than the request has.
+	for began := now(); err != nil && ctx.Err() == nil && now()-began < c.client.patience; {
+		time.Sleep(longestRest)
+		status, _, err = c.survey(ctx)
+	}
 	if err != nil {
 		return err
 	}

@@ -61,6 +61,22 @@ func TestAReceiptProvesADeposit(t *testing.T) {
 	}
 }
 
+func TestAReceiptCoversPathsThatNoRequestCanName(t *testing.T) {
+	t.Parallel()
+	c := startCellOfUsers(t, append([]string{"--gateways", "1"}, smallCell...)...)
+	local, receipt := t.TempDir(), filepath.Join(t.TempDir(), "receipt")
+	root, err := os.OpenRoot(local)
+	setUp(t, err)
+	defer root.Close()
+	long := strings.Repeat(strings.Repeat("n", 250)+"/", 17)
+	setUp(t, errors.Join(root.MkdirAll(long, 0o755), root.WriteFile(long+"page", []byte("text"), 0o644)))
+	c.admin.run("put", local, "/deeds", "--receipt", receipt)
+	printed, err := runAs("", "evidence", receipt, "--authority", filepath.Join(filepath.Dir(c.user("ada", 1000).config), "authority.pem"))
+	if err != nil || !strings.Contains(printed, "proven: /deeds/"+long+"page, 4 bytes") {
+		t.Errorf("%v: %.1000s", err, printed)
+	}
+}
+
 func TestAReceiptShowsWhatWasSentOrIsNotSaved(t *testing.T) {
 	t.Parallel()
 	c := startCellOfUsers(t, smallCell...)

@@ -36,7 +36,7 @@ func MarkWhole(ctx context.Context, c *client.Client, all []Fixity) {
 	}
 }
 
-func (f *Fixity) canCover() bool { return f.Store == "" && len(f.Results) > 0 && !f.Superseded }
+func (f *Fixity) canCover() bool { return f.HasReadTheStore() && !f.Superseded }
 
 // coverByParts returns the runs of parts whose paths leave nothing out now, or else none.
 func coverByParts(ctx context.Context, c *client.Client, all []Fixity) []*Fixity {

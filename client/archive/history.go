@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"ledgerline/blob"
 	"ledgerline/client"
 	"ledgerline/meta"
 )
@@ -18,6 +19,8 @@ type Fixity struct {
 	// IsOnlyLook says that these runs are single looks at another address, from a machine that also reaches the cluster's own,
 	// or that nothing was ever read there. They say nothing of the cluster's store, while any other run may be all that watches that.
 	IsOnlyLook bool `json:"-"`
+	// IsOfFormerStore says that the cluster has been given another store, or restored without one, since the last run.
+	IsOfFormerStore bool `json:"former_store,omitempty"`
 	// Bad counts the files that were damaged, missing or unreadable when they were last read. Findings names the first of them.
 	Bad      uint64    `json:"bad"`
 	Findings []Finding `json:"findings,omitempty"`
@@ -41,6 +44,11 @@ type Fixity struct {
 	wholeSince time.Time
 	// Due is when the next run of a schedule should begin.
 	Due time.Time `json:"due,omitzero"`
+}
+
+// HasReadTheStore reports whether the last finished run read the one that the cluster has now, at its own address.
+func (f Fixity) HasReadTheStore() bool {
+	return f.Store == "" && len(f.Results) > 0 && !f.IsOfFormerStore
 }
 
 // RaisesAlarm reports whether the last run failed, or missed something that it should have checked, and that still matters.
@@ -105,11 +113,16 @@ func HistoryOf(ctx context.Context, c *client.Client, only string) ([]Fixity, er
 	if err != nil {
 		return nil, err
 	}
+	present, err := blob.PresentIdentity(ctx, c)
+	if err != nil {
+		return nil, err
+	}
 	set.adopt(records)
 	var all []Fixity
 	for _, r := range append(records, &record{Path: []byte("/")}, &record{Path: []byte(only)}) {
 		if path := string(r.Path); path != "" && (only == "" || path == only || path == "/") {
 			f := r.fixity()
+			f.IsOfFormerStore = f.Store == "" && len(r.Results) > 0 && (present == "" || r.Read != "" && r.Read != present)
 			f.Superseded = slices.ContainsFunc(records, func(above *record) bool { return above != r && above.supersedes(f) })
 			all = append(all, f)
 		}

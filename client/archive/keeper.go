@@ -210,6 +210,7 @@ func (v *verifier) finish(ctx context.Context) error {
 		r.Failed = nil
 		r.Parts = v.parts
 		r.Starts = v.now.Starts
+		r.Read = v.now.Store
 	})
 	if err == nil {
 		v.proveWhole(ctx)

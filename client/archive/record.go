@@ -96,6 +96,8 @@ type record struct {
 	// Results are the finished ones, latest first. Only release 0.5.0 writes Open, and a checkpoint's Found.
 	Results []Result `json:"results,omitempty"`
 	Open    findings `json:"open,omitzero"`
+	// Read is the identity of the store that the latest result is of. Release 0.7.0 leaves it out.
+	Read string `json:"read,omitempty"`
 	// Starts are those of the latest result, if it is of a part (crossings.go).
 	Starts []start `json:"starts,omitempty"`
 	// WholeSince is a time of which a run has shown that the parts' runs between them have read every file that was there, and still is.

@@ -104,7 +104,15 @@ func (u *unsettled) add(d *evidence.Deposited) {
 	}
 	if directory := path.Dir(d.Path); directory != u.directory && directory != "/" { // the root is no vault
 		u.directory = directory
-		_, u.vault, u.err = u.in.Usage(u.in.ctx, directory)
+		request := &meta.Request{Op: meta.OpUsage, At: d.Directory}
+		if d.Directory == 0 {
+			request.Path = directory
+		}
+		var reply *meta.Reply
+		if reply, u.err = u.in.Do(u.in.ctx, request); u.err != nil {
+			return
+		}
+		u.vault = reply.Vault
 	}
 	if u.vault.Mode != 0 {
 		u.files++

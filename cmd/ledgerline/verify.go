@@ -200,6 +200,9 @@ func describeFixity(f archive.Fixity, results, findings int) string {
 	if f.Store != "" {
 		lines[0] += " at " + printable(f.Store) + " (not known to be the cluster's own store)"
 	}
+	if f.IsOfFormerStore {
+		lines[0] += " in a former store (the present one has not been read)"
+	}
 	if f.Failed != nil {
 		lines = append(lines, f.Failed.At.Format(time.RFC3339)+": FAILED: "+printable(f.Failed.Reason))
 	}

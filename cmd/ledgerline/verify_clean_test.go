@@ -100,6 +100,19 @@ func TestAFileThatMovesPastTheRunsOfPartsLeavesTheTreePartlyRead(t *testing.T) {
 	}
 }
 
+func TestAStoreThatWasNeverReadIsNotClean(t *testing.T) {
+	_, c := startWithDeeds(t)
+	runLines(t, "verify")
+	expectJudgement(t, health.Clean, "")
+	must(0, os.CopyFS("next", os.DirFS("store")))
+	must(0, blob.Assign(t.Context(), c, "next", blob.RequireContents))
+	expectJudgement(t, health.Unverified, "")
+	runLines(t, "verify /deeds")
+	expectJudgement(t, health.Partial, "")
+	runLines(t, "verify")
+	expectJudgement(t, health.Clean, "")
+}
+
 func TestAVerifiedPathThatIsGoneRaisesAnAlarm(t *testing.T) {
 	for _, line := range []string{"verify /deeds", "verify /deeds --every 1h"} {
 		t.Run(line, func(t *testing.T) {

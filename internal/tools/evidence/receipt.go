@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"path"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -46,6 +47,8 @@ type Deposited struct {
 	RetainMode  string    `json:"retain_mode,omitempty"`
 	RetainUntil time.Time `json:"retain_until,omitzero"`
 	Holds       []string  `json:"holds,omitempty"`
+	// Directory is the number of the one that it is in, if no path can reach that.
+	Directory uint64 `json:"-"`
 }
 
 type receiptLine struct {
@@ -89,9 +92,9 @@ func TakeReceipt(ctx context.Context, c *client.Client, trust pki.Trust, inode u
 	return nil
 }
 
-func askForProof(ctx context.Context, cell client.Admin, trust pki.Trust, request meta.Request) ([]byte, error) {
+func askForProof(ctx context.Context, cell client.Admin, trust pki.Trust, w wantedRead) ([]byte, error) {
 	for try := 1; ; try++ {
-		reply, err := cell.Do(ctx, &request)
+		reply, err := cell.Do(ctx, &w.request)
 		if err == nil {
 			_, err = checkProof(trust, []byte(reply.Value))
 		}
@@ -99,7 +102,7 @@ func askForProof(ctx context.Context, cell client.Admin, trust pki.Trust, reques
 			return []byte(reply.Value), nil
 		}
 		if try == proofTries || ctx.Err() != nil || errors.As(err, new(meta.Code)) && !client.IsOutage(err) {
-			return nil, fmt.Errorf("no proof of %s: %w", request.Path, err)
+			return nil, fmt.Errorf("no proof of %q: %w", w.path, err)
 		}
 		time.Sleep(time.Duration(try) * 20 * time.Millisecond)
 	}
@@ -153,21 +156,36 @@ type receipt struct {
 	visit func(*Deposited)
 	top   string
 	// wanted are the reads that it has yet to prove, in order.
-	wanted []meta.Request
+	wanted []wantedRead
 	cell   string
 }
 
+// wantedRead is a request about a whole path.
+type wantedRead struct {
+	request meta.Request
+	path    string
+}
+
 func newReceipt(trust pki.Trust, top string, visit func(*Deposited)) *receipt {
-	r := &receipt{trust: trust.Ever(), visit: visit, top: top, wanted: []meta.Request{proofOf(meta.OpStat, top, "")}}
+	r := &receipt{trust: trust.Ever(), visit: visit, top: top, wanted: []wantedRead{proofOf(meta.OpStat, top)}}
 	for above := top; path.Dir(above) != above; {
 		above = path.Dir(above)
-		r.wanted = append(r.wanted, proofOf(meta.OpStat, above, ""))
+		r.wanted = append(r.wanted, proofOf(meta.OpStat, above))
 	}
 	return r
 }
 
-func proofOf(op meta.Op, path, after string) meta.Request {
-	return meta.Request{Op: op, Flags: meta.ProofFlags | meta.NoSymlinks, Path: path, Name: after}
+func proofOf(op meta.Op, path string) wantedRead {
+	return wantedRead{meta.Request{Op: op, Flags: meta.ProofFlags | meta.NoSymlinks, Path: path}, path}
+}
+
+// firstPageOf names a directory that no one path can reach by the number that its parent's page has proved.
+func firstPageOf(path string, inode uint64) wantedRead {
+	w := proofOf(meta.OpList, path)
+	if len(path) > meta.MaxPath || strings.Count(path, "/") > meta.MaxSteps {
+		w.request.At, w.request.Path = inode, ""
+	}
+	return w
 }
 
 // add checks the next proof, and returns its line.
@@ -176,9 +194,10 @@ func (r *receipt) add(proof []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(r.wanted) == 0 || p.request != r.wanted[0] || r.cell != "" && r.cell != p.signers[0].Cell {
+	if len(r.wanted) == 0 || p.request != r.wanted[0].request || r.cell != "" && r.cell != p.signers[0].Cell {
 		return nil, errors.New("it proves another read than the one that comes next")
 	}
+	read := r.wanted[0]
 	r.wanted, r.cell = r.wanted[1:], p.signers[0].Cell
 	line := receiptLine{Format: 1, Entries: []Deposited{}, Cell: r.cell, Proof: proof}
 	for i, signer := range p.signers {
@@ -187,20 +206,22 @@ func (r *receipt) add(proof []byte) ([]byte, error) {
 	isAbove := p.request.Op == meta.OpStat && p.request.Path != r.top
 	show := func(path string, a *meta.Attr) {
 		entry := depositedOf(path, a)
+		entry.Directory = p.request.At
 		line.Entries = append(line.Entries, entry)
 		r.visit(&entry)
 		if a.Type == meta.TypeDirectory && !isAbove {
-			r.wanted = append(r.wanted, proofOf(meta.OpList, path, ""))
+			r.wanted = append(r.wanted, firstPageOf(path, a.Inode))
 		}
 	}
 	if p.request.Op == meta.OpStat && (!isAbove || len(p.reply.Attr.Holds) > 0) {
 		show(p.request.Path, &p.reply.Attr)
 	}
 	for name, attr := range p.reply.Page.All() {
-		show(path.Join(p.request.Path, name), attr)
+		show(path.Join(read.path, name), attr)
 	}
 	if p.reply.More {
-		r.wanted = append(r.wanted, proofOf(meta.OpList, p.request.Path, p.reply.Page.Last))
+		read.request.Name = p.reply.Page.Last
+		r.wanted = append(r.wanted, read)
 	}
 	text, err := json.Marshal(line)
 	return append(text, '\n'), err

@@ -20,7 +20,7 @@ const (
 	// HasParts says that a vault holds deposits which were left unfinished.
 	HasParts   Condition = "parts"
 	Unfinished Condition = "unfinished"
-	// Unverified says that no run at the cluster's own address has finished.
+	// Unverified says that no run has finished in the cluster's present store, at its own address.
 	Unverified Condition = "unverified"
 	// Overdue says that what is known is too old.
 	Overdue Condition = "overdue"
@@ -37,7 +37,7 @@ type Verified struct {
 	// Unless IsWhole, there has been none, and it is the last run of a part.
 	Last    archive.Result `json:"last,omitzero"`
 	IsWhole bool           `json:"whole"`
-	// Elsewhere is the last run that finished at another, if that was later.
+	// Elsewhere is the last run that finished at another, or in a former store, if that was later.
 	Elsewhere archive.Result `json:"elsewhere,omitzero"`
 
 	// These are about each path's last run, unless a later one has covered that path.
@@ -90,7 +90,7 @@ func wholeOf(contents []archive.Fixity) (whole []archive.Fixity) {
 		if f.IsOfWhole {
 			whole = append(whole, f)
 		}
-		if f.Path == "/" && f.Store == "" && len(f.Results) > 0 {
+		if f.Path == "/" && f.HasReadTheStore() {
 			root = append(root, f)
 		}
 	}
@@ -139,7 +139,7 @@ func dueOf(contents []archive.Fixity) (due time.Time) {
 func (v *Verified) add(f archive.Fixity) {
 	v.Bad += f.Bad
 	last := &v.Last
-	if f.Store != "" {
+	if !f.HasReadTheStore() {
 		last = &v.Elsewhere
 	}
 	if len(f.Results) > 0 && f.Results[0].Ended.After(last.Ended) {

@@ -62,3 +62,20 @@ func TestAWardenThatRestartsIsTimedAfresh(t *testing.T) {
 		t.Errorf("the delay is %v", delay)
 	}
 }
+
+func TestASilentWardenMakesNoMachineSlowWhoseNodesSpeak(t *testing.T) {
+	c := New()
+	executor := &node.Peer{ID: "e1"}
+	c.Link(executor, true)
+	c.Watch(&wire.Processes{Processes: []*wire.Process{{Id: "e1"}}})
+	for range 2 * heardTicks {
+		c.Tick()
+	}
+	if c.MachineDelay("e1") == 0 {
+		t.Error("a silent machine is punctual")
+	}
+	c.Hear(executor, new(wire.Status))
+	if delay := c.MachineDelay("e1"); delay != 0 {
+		t.Errorf("the delay is %v", delay)
+	}
+}

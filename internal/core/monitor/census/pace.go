@@ -55,9 +55,9 @@ func (c *Census) Time(warden string, report *wire.Processes, now time.Duration) 
 	}
 }
 
-// MachineDelay is how late the warden of a node's machine has lately been.
+// MachineDelay is how late the warden of a node's machine has lately been. One that is silent while its nodes speak is only paused or gone.
 func (c *Census) MachineDelay(id string) time.Duration {
-	if !c.HearsWardenOf(id) {
+	if !c.HearsWardenOf(id) && !c.Hears(id) {
 		return heardTicks.Duration()
 	}
 	return c.Of(id).delay

@@ -146,7 +146,7 @@ function contents(c, isHeard) {
     c.failed_at && html("span", `A run failed at ${date(c.failed_at)}.`),
     c.unchecked > 0 && html("span", `${whole(c.unchecked)} unchecked.`),
     c.last && html("span", `${c.whole ? "The last check of the whole archive" : "The last run, of a part only,"} ${read(c.last)}.`),
-    c.elsewhere && html("span.quiet", `A run at another address, which may be a copy, ${read(c.elsewhere)}.`),
+    c.elsewhere && html("span.quiet", `A run in a former store, or at another address, which may be a copy, ${read(c.elsewhere)}.`),
     c.unfinished && html("span.quiet", "A run is unfinished."),
     c.due && html("span.quiet.push", `next due ${date(c.due)}`));
 }
