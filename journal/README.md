@@ -17,7 +17,7 @@ what went wrong. Figures from a "shared" or "busy" machine are good for proporti
 | **Speed: disks and memory** | [shared-disk](shared-disk.md), [logs-go-first](logs-go-first.md), [smaller-logs](smaller-logs.md), [memory-outside-the-heap](memory-outside-the-heap.md), [sizing-memory](sizing-memory.md) |
 | **Speed through faults** | [cold-successors](cold-successors.md), [stores-stay-warm](stores-stay-warm.md), [a-cold-successor](a-cold-successor.md), [the-successor-comes-first](the-successor-comes-first.md), [tail-after-overtaking](tail-after-overtaking.md), [leaving-a-gateway](leaving-a-gateway.md) |
 | **Overload** | [overload](overload.md), [admission](admission.md), [starvation](starvation.md), [waiting-for-the-slowest](waiting-for-the-slowest.md), [one-flow-controller](one-flow-controller.md), [refusals-that-feed-themselves](refusals-that-feed-themselves.md), [a-rating-that-is-too-high](a-rating-that-is-too-high.md), [one-brake](one-brake.md), [replies-that-fill-the-links](replies-that-fill-the-links.md), [hostile-users](hostile-users.md) |
-| **Scale** | [full-size](full-size.md), [earlier-scale](earlier-scale.md), [the-stand-in](the-stand-in.md), [sowing](sowing.md), [machines-without-a-node](machines-without-a-node.md), [many-connections](many-connections.md), [dialling-on-use](dialling-on-use.md), [idle-watchers](idle-watchers.md) |
+| **Scale** | [full-size](full-size.md), [twelve-cells-through-faults](twelve-cells-through-faults.md), [earlier-scale](earlier-scale.md), [the-stand-in](the-stand-in.md), [sowing](sowing.md), [machines-without-a-node](machines-without-a-node.md), [many-connections](many-connections.md), [dialling-on-use](dialling-on-use.md), [idle-watchers](idle-watchers.md) |
 | **The specification** | [specification](specification.md), [rules-2](rules-2.md), [specification-2](specification-2.md), [moving-to-specification-2](moving-to-specification-2.md), [unlisted-links](unlisted-links.md), [every-link-listed](every-link-listed.md), [moving-to-rules-5](moving-to-rules-5.md), [rules-6](rules-6.md), [moving-to-rules-6](moving-to-rules-6.md), [rules-7](rules-7.md), [rules-8](rules-8.md), [far-cursors](far-cursors.md) |
 | **The variants** | [independence](independence.md), [variant-names](variant-names.md), [testing-plans-and-views](testing-plans-and-views.md), [variant-lsm](variant-lsm.md), [variant-btree](variant-btree.md), [variant-isam](variant-isam.md), [variant-pagelog](variant-pagelog.md), [first-variant-pebble](first-variant-pebble.md), [first-variant-bolt](first-variant-bolt.md), [first-variant-sqlite](first-variant-sqlite.md), [first-variant-badger](first-variant-badger.md) |
 | **The mount** | [mount](mount.md), [mount-speed](mount-speed.md), [mount-against-a-disk](mount-against-a-disk.md), [cache-leases](cache-leases.md), [locks](locks.md), [closing-early](closing-early.md), [one-save](one-save.md), [lists-of-writes](lists-of-writes.md), [an-inode-for-each-version](an-inode-for-each-version.md), [what-a-view-was-shown](what-a-view-was-shown.md), [times-and-failed-saves](times-and-failed-saves.md), [merging-mtimes](merging-mtimes.md), [following-moves](following-moves.md), [asking-before-dotdot](asking-before-dotdot.md), [mounting-from-fstab](mounting-from-fstab.md), [a-mount-keeps-its-source](a-mount-keeps-its-source.md), [a-mount-that-hears-no-syncfs](a-mount-that-hears-no-syncfs.md), [linux-checks-on-every-mount](linux-checks-on-every-mount.md), [deposits-in-the-mount](deposits-in-the-mount.md) |
