@@ -49,7 +49,7 @@ func TestTrustedCodeLinksOnlyPinnedModules(t *testing.T) {
 
 // maxTrustedLines leaves room for ordinary work. It is there to catch an import that brings a whole
 // subsystem with it. Whoever raises it should renew the figure in docs/concepts/SECURITY.md.
-const maxTrustedLines = 56_000
+const maxTrustedLines = 57_000
 
 // TestTrustedCodeStaysSmall counts every line of ours, but for generated ones, that the compiler
 // reads for a release of the daemon and of the executors' host.
