@@ -27,7 +27,7 @@ func (c *Client) AdoptVolume(ctx context.Context, path, cell string) (renamed []
 		return nil, err
 	}
 	winner := d.bearers[chosen].cell
-	renamed, err = c.renameBearers(ctx, d.name, slices.Delete(d.bearers, chosen, chosen+1))
+	renamed, err = c.renameBearers(ctx, d, slices.Delete(d.bearers, chosen, chosen+1), true)
 	if err != nil || d.kept == nil && winner == d.keeper {
 		return renamed, err
 	}
@@ -49,13 +49,14 @@ func (c *Client) AdoptVolume(ctx context.Context, path, cell string) (renamed []
 }
 
 // DropVolume frees an undecided name. Each entry that bears it gets another top-level name, and those paths are returned, even with an error.
-// Of a name that hides entries, only those are renamed. A locked entry cannot be renamed, and so can only be adopted. It is for operators.
+// Of a name that hides entries, only those are renamed. It is for operators.
+// An undecided name is not freed while a locked entry bears it, since anybody could then put other files at the locked paths.
 func (c *Client) DropVolume(ctx context.Context, path string) (renamed []string, _ error) {
 	d, err := c.findDispute(ctx, path)
 	if err != nil {
 		return nil, err
 	}
-	renamed, err = c.renameBearers(ctx, d.name, d.hidden())
+	renamed, err = c.renameBearers(ctx, d, d.hidden(), d.kept == nil)
 	if err != nil || d.kept == nil {
 		return renamed, err
 	}
@@ -151,13 +152,17 @@ func (c *Client) chooseBearer(bearers []home, wanted string) (int, error) {
 
 // renameBearers must come before a name is given to anything else. A client that has known one of these entries since
 // before the recovery goes to it for as long as it bears the name, and asks no other cell.
-func (c *Client) renameBearers(ctx context.Context, name string, bearers []home) (renamed []string, _ error) {
+func (c *Client) renameBearers(ctx context.Context, d *dispute, bearers []home, evenLocked bool) (renamed []string, _ error) {
+	name := d.name
 	for _, bearer := range bearers {
 		suffix := fmt.Sprintf(".%s-%d", bearer.cell.gateways.cell, bearer.entry.Inode)
 		other := strings.ToValidUTF8(name[:min(len(name), meta.MaxName-len(suffix))], "") + suffix
-		err := c.renameBearer(ctx, bearer, name, other)
+		err := c.renameBearer(ctx, bearer, name, other, 0)
+		if err == meta.Retained && evenLocked && bearer.cell != d.keeper {
+			err = c.renameBearer(ctx, bearer, name, other, meta.Hidden)
+		}
 		if err != nil {
-			return renamed, fmt.Errorf("%w: nothing is decided, since the entry in %s must first become %q; one that is locked can only be adopted",
+			return renamed, fmt.Errorf("%w: nothing is decided, since the entry in %s must first become %q; one that is locked can be adopted, and under rules 9 renamed while its name leads to another",
 				err, bearer.cell.gateways.cell, "/"+other)
 		}
 		renamed = append(renamed, "/"+other)
@@ -166,8 +171,8 @@ func (c *Client) renameBearers(ctx context.Context, name string, bearers []home)
 }
 
 // renameBearer is no plain rename, which would look for the entry in its name's home.
-func (c *Client) renameBearer(ctx context.Context, bearer home, name, other string) error {
-	t := newTrip(c, nil, &meta.Request{Op: meta.OpRename, Path: name, ToPath: other, Flags: meta.NoReplace, IfInode: bearer.entry.Inode})
+func (c *Client) renameBearer(ctx context.Context, bearer home, name, other string, flags meta.Flags) error {
+	t := newTrip(c, nil, &meta.Request{Op: meta.OpRename, Path: name, ToPath: other, Flags: meta.NoReplace | flags, IfInode: bearer.entry.Inode})
 	for range maxRaces {
 		from, err := t.vacancy(ctx, other)
 		if err == nil {

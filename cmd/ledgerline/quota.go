@@ -114,7 +114,9 @@ can then be renamed or linked across its edge. What it holds by then is counted 
 		if err == nil {
 			err = in.setQuota(path, change)
 		}
-		if err == nil && (client.HasLostCount(before.Files) || client.HasLostCount(before.Bytes)) {
+		if errors.Is(err, errChanging) {
+			err = afterQuota(path, in.countInCopy(cmd, path))
+		} else if err == nil && (client.HasLostCount(before.Files) || client.HasLostCount(before.Bytes)) {
 			err = in.addOrphans(cmd, before.Account)
 		}
 		if err == nil {
@@ -153,6 +155,11 @@ func (in *invocation) setQuota(path string, change func(limits *meta.Usage)) err
 	if awaitsCount || isNew && !in.isEmptySince(path, dir) || client.HasLostCount(limits.Files) || client.HasLostCount(limits.Bytes) {
 		err = in.recount(path)
 	}
+	return afterQuota(path, err)
+}
+
+// afterQuota explains the failure of the count that follows a new quota.
+func afterQuota(path string, err error) error {
 	// The quota binds, just as one does that is below what the volume holds.
 	if errors.Is(err, errUncounted) {
 		fmt.Fprintf(os.Stderr, "warning: %s: %v\n", printable(path), err)
@@ -176,10 +183,11 @@ func recountCommand() *cobra.Command {
 		Long: `Count a volume's files and bytes afresh, by listing all of it.
 
 Changes that are made meanwhile are counted too. It then copies the cell to $TMPDIR,
-as fsck does, to add the removed files that are still open.
+as fsck does, to add the removed files that are still open. If writers outrun the listing,
+the copy alone gives the count. A count that fails leaves the figures as they were.
 
-A volume that cannot be counted is full until it can: its writers never pause, a part of it
-lies too deep, or one of its files has a hard link outside it.
+A volume that cannot be counted is full until it can: a part of it lies too deep,
+or one of its files has a hard link outside it.
 The root's count is of all that is in no volume.`,
 		Args: cobra.ExactArgs(1),
 	}
@@ -189,7 +197,9 @@ The root's count is of all that is in no volume.`,
 		if err == nil {
 			err = in.recount(path)
 		}
-		if err == nil {
+		if errors.Is(err, errChanging) {
+			err = in.countInCopy(cmd, path)
+		} else if err == nil {
 			err = in.addOrphans(cmd, before.Account)
 		}
 		if err == nil {

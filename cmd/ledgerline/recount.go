@@ -10,6 +10,7 @@ import (
 
 	"ledgerline/client"
 	"ledgerline/client/walk"
+	"ledgerline/internal/tools/backup"
 	"ledgerline/meta"
 )
 
@@ -17,8 +18,8 @@ import (
 // left something out would give its owner that much room once she removed it.
 var errUncounted = errors.New("so it counts as full until that is mended and `ledgerline quota recount` is run")
 
-// errChanging ends a count that writers kept outrunning.
-var errChanging = errors.New("it kept changing while it was counted, so it counts as full; run `ledgerline quota recount` when its writers have stopped")
+// errChanging ends a walk that writers kept outrunning. A survey can still count the account.
+var errChanging = errors.New("it kept changing while it was listed")
 
 // maxCounts is how often a count goes back to the directories that have changed meanwhile.
 const maxCounts = 200
@@ -82,8 +83,6 @@ func (in *invocation) recount(path string) error {
 	defer unwatch()
 	err = c.countUntilQuiet()
 	switch {
-	case errors.Is(err, errChanging):
-		c.files = meta.Uncounted
 	case errors.Is(err, meta.Loop):
 		c.files = meta.Uncounted
 		err = fmt.Errorf("%w: a part of it lies too deep to be counted, %w", err, errUncounted)
@@ -92,46 +91,66 @@ func (in *invocation) recount(path string) error {
 	case err != nil:
 		return err
 	default:
-		return c.endAwaiting()
+		return in.endAwaiting(c.account)
 	}
-	c.bytes = meta.Uncounted
-	failure := c.setUsage()
-	if failure == nil {
-		failure = c.endAwaiting()
+	return cmp.Or(in.declareFull(c.account, c.files), err)
+}
+
+// declareFull ends the count of an account whose bytes cannot be counted.
+func (in *invocation) declareFull(account, files uint64) error {
+	_, err := in.session.Do(in.ctx, &meta.Request{Op: meta.OpSetUsage, At: account, Files: files, Size: meta.Uncounted})
+	if err != nil {
+		return err
 	}
-	return cmp.Or(failure, err)
+	return in.endAwaiting(account)
 }
 
 // watch returns the way to end the feed, which leaves alone one that was there before, and under rules 7 one that another asks for meanwhile.
 func (c *counter) watch() (unwatch func(), err error) {
 	_, err = c.Do(c.ctx, &meta.Request{Op: meta.OpChanges, At: c.account})
 	isNew := errors.Is(err, meta.Invalid)
-	provisionally := &meta.User{UID: c.User().UID, GID: meta.NoGroup}
-	reply, err := c.Do(c.ctx, &meta.Request{Op: meta.OpWatch, At: c.account, As: provisionally})
+	c.cursor, err = c.endOfFeed()
 	if err != nil {
 		return nil, err
 	}
-	c.cursor = reply.Cursor
 	return func() {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(c.ctx), commandTTL)
 		defer cancel()
 		if isNew {
-			_, _ = c.Do(ctx, &meta.Request{Op: meta.OpUnwatch, At: c.account, As: provisionally}) // a feed is bounded, so one that is left does little harm
+			_, _ = c.Do(ctx, &meta.Request{Op: meta.OpUnwatch, At: c.account, As: c.provisionally()}) // a feed is bounded, so one that is left does little harm
 		}
 	}, nil
 }
 
-// countUntilQuiet accepts a count only if the feed is still empty once that has been set.
+func (c *counter) provisionally() *meta.User { return &meta.User{UID: c.User().UID, GID: meta.NoGroup} }
+
+// endOfFeed returns the cursor of the next event, and makes the feed if there is none.
+func (c *counter) endOfFeed() (uint64, error) {
+	reply, err := c.Do(c.ctx, &meta.Request{Op: meta.OpWatch, At: c.account, As: c.provisionally()})
+	if err != nil {
+		return 0, err
+	}
+	return reply.Cursor, nil
+}
+
+// countUntilQuiet sets only a count that nothing has outdated, and accepts it if that is still so afterwards.
 func (c *counter) countUntilQuiet() error {
 	for range maxCounts {
 		err := c.countAll()
-		if err == nil {
-			err = c.setUsage()
+		if err != nil {
+			return err
 		}
+		then, err := c.usageOf(c.account)
 		if err != nil {
 			return err
 		}
 		changed, err := c.readFeed()
+		if err == nil && !changed {
+			err = c.correctAccount(c.account, backup.Account{Usage: then, TrueFiles: c.files, TrueBytes: c.bytes})
+			if err == nil {
+				changed, err = c.readFeed()
+			}
+		}
 		if err != nil || !changed {
 			return err
 		}
@@ -139,14 +158,13 @@ func (c *counter) countUntilQuiet() error {
 	return errChanging
 }
 
-func (c *counter) setUsage() error {
-	_, err := c.session.Do(c.ctx, &meta.Request{Op: meta.OpSetUsage, At: c.account, Files: c.files, Size: c.bytes})
-	return err
-}
-
-// readFeed marks what has changed as stale. The root's feed also has the volumes' changes, which do not count.
+// readFeed marks as stale what has changed so far. The root's feed also has the volumes' changes, which do not count.
+// It does not wait for a reply without More, which other writers, or any job in the cell, can put off for good.
+// A job only repeats a change at a file's other links.
 func (c *counter) readFeed() (changed bool, err error) {
-	for {
+	end, err := c.endOfFeed()
+	linked := map[uint64]bool{}
+	for err == nil && c.cursor != end {
 		reply, err := c.Do(c.ctx, &meta.Request{Op: meta.OpChanges, Flags: meta.WithDetails, At: c.account, Cursor: c.cursor})
 		if errors.Is(err, meta.CursorExpired) || errors.Is(err, meta.Invalid) {
 			return true, errChanging
@@ -156,26 +174,34 @@ func (c *counter) readFeed() (changed bool, err error) {
 		}
 		for _, event := range reply.Events {
 			if event.Detail.Op == meta.OpLink { // even in a directory that is too new to have been listed
-				err = c.noteLink(event.Inode)
+				linked[event.Inode] = true
 			}
-			if err != nil {
-				return changed, err
-			}
-			dir := c.listed[event.Detail.Directory]
-			if dir == nil {
-				continue // whatever brought it into the account has an event too
-			}
-			changed = true
-			dir.stale = true
-			if event.Kind != meta.EventChanged {
-				c.forget(event.Inode) // it may change unseen while it is elsewhere
-			}
+			changed = c.noteEvent(event) || changed
 		}
 		c.cursor = reply.Cursor
-		if !reply.More {
-			return changed, nil
+		if len(reply.Events) == 0 || c.cursor > end {
+			break
 		}
 	}
+	for inode := range linked {
+		if err == nil {
+			err = c.noteLink(inode)
+		}
+	}
+	return changed, err
+}
+
+// noteEvent reports whether one outdates the count.
+func (c *counter) noteEvent(event meta.Event) bool {
+	dir := c.listed[event.Detail.Directory]
+	if dir == nil {
+		return false // whatever brought it into the account has an event too
+	}
+	dir.stale = true
+	if event.Kind != meta.EventChanged {
+		c.forget(event.Inode) // it may change unseen while it is elsewhere
+	}
+	return true
 }
 
 func (c *counter) forget(inode uint64) {

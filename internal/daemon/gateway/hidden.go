@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -103,4 +104,24 @@ func (g *gateway) hasRevealed(ctx context.Context) bool {
 	shown = shown[:min(len(shown), mostUndecidedShown)]
 	still, err := g.hiddenAmong(ctx, shown)
 	return err == nil && len(still) < len(shown)
+}
+
+// demandHidden checks a Rename with the flag Hidden, which no lock stops, and binds it to the entry that was judged.
+func (w topWrite) demandHidden(ctx context.Context) error {
+	source := writtenName{w.At, w.Path}
+	if !source.isPlainlyTop() || len(w.who.gateway.cells()) < 2 {
+		return errBreaksWay
+	}
+	entry, err := w.lstat(ctx, w.At, w.Path)
+	if entry == nil || forward.Is(entry) {
+		return cmp.Or(err, errBreaksWay)
+	}
+	roots := &otherRoots{gateway: w.who.gateway, byCell: map[int]*otherRoot{}}
+	defer roots.close()
+	isHidden, err := roots.isStray(ctx, meta.Entry{Name: source.steps()[0], Attr: *entry})
+	if !isHidden || cmp.Or(w.IfInode, entry.Inode) != entry.Inode {
+		return cmp.Or(err, errBreaksWay)
+	}
+	w.IfInode = entry.Inode
+	return nil
 }

@@ -16,6 +16,7 @@ import (
 //
 //   - Nobody removes, moves or replaces a forward that counts. The paths beyond it may be locked.
 //   - No user makes a name whose home is elsewhere, and nobody makes a vault beneath such a name.
+//   - A locked entry moves only if its name does not lead to it.
 //   - Anybody may have an obsolete forward removed.
 
 var (
@@ -69,6 +70,9 @@ type topCheck func(topWrite, context.Context) error
 
 // topCheckFor returns nil for a request that needs none.
 func (g *gateway) topCheckFor(who *identity, r *meta.Request) topCheck {
+	if r.Op == meta.OpRename && r.Flags&meta.Hidden != 0 && who.admin {
+		return topWrite.demandHidden
+	}
 	if len(g.cells()) < 2 {
 		return nil
 	}

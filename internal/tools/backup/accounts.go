@@ -13,14 +13,22 @@ import (
 // rememberedDirectories bounds the memory in which directories' accounts are kept.
 const rememberedDirectories = 1 << 18
 
-// Account is one whose figures were not what it held, at one checkpoint.
+// Account has one's figures and what it held, at one checkpoint.
 type Account struct {
 	meta.Usage
 	// TrueFiles and TrueBytes stop at meta.Uncounted.
 	TrueFiles, TrueBytes uint64
-	// straddled says that one of its files has a link in another account. No count says whose those bytes are.
-	straddled bool
+	// Straddled says that one of its files has a link in another account. No count says whose those bytes are.
+	Straddled bool
 }
+
+// IsMiscounted reports whether its figures are not what it held.
+func (c Account) IsMiscounted() bool {
+	return uint64(c.Files) != c.TrueFiles || uint64(c.Bytes) != c.TrueBytes
+}
+
+// IsWrong leaves out an account that cannot be counted, or that an operator's count has declared full.
+func (c Account) IsWrong() bool { return c.IsMiscounted() && !c.Straddled && c.Bytes != meta.Uncounted }
 
 // accountant counts what each account holds (spec/SPEC.md §10), from a cell's records in order.
 type accountant struct {
@@ -118,8 +126,14 @@ func (a *accountant) accountIn(directory uint64) *Account {
 	return account
 }
 
-// wrong follows the last record. It leaves out an account that an operator's count has declared full.
-func (a *accountant) wrong(ctx context.Context) (wrong []Account, err error) {
+// wrong follows the last record.
+func (a *accountant) wrong(ctx context.Context) ([]Account, error) {
+	all, err := a.all(ctx)
+	return slices.DeleteFunc(all, func(c Account) bool { return !c.IsWrong() }), err
+}
+
+// all follows the last record.
+func (a *accountant) all(ctx context.Context) (all []Account, err error) {
 	a.fileSums()
 	err = eachRow(ctx, a.sums, func(directory uint64, _ byte, _ []byte, sum *decoder) {
 		account := a.accountIn(directory)
@@ -130,12 +144,9 @@ func (a *accountant) wrong(ctx context.Context) (wrong []Account, err error) {
 		err = eachNumber(ctx, a.shared, a.addShared)
 	}
 	for _, number := range slices.Sorted(maps.Keys(a.accounts)) {
-		c := a.accounts[number]
-		if !c.straddled && c.Bytes != meta.Uncounted && (uint64(c.Files) != c.TrueFiles || uint64(c.Bytes) != c.TrueBytes) {
-			wrong = append(wrong, *c)
-		}
+		all = append(all, *a.accounts[number])
 	}
-	return wrong, cmp.Or(err, a.failure)
+	return all, cmp.Or(err, a.failure)
 }
 
 func (a *accountant) addShared(_ uint64, charge *decoder, stubs []*decoder) {
@@ -144,12 +155,12 @@ func (a *accountant) addShared(_ uint64, charge *decoder, stubs []*decoder) {
 	for _, stub := range stubs[1:] {
 		other := a.accountIn(stub.uint())
 		if other != account {
-			account.straddled, other.straddled = true, true
+			account.Straddled, other.Straddled = true, true
 		}
 	}
 }
 
-// Survey returns the accounts that are wrong in a running cell, as of one checkpoint that is later than the call.
+// Survey returns the accounts of a running cell, the root's first, as of one checkpoint that is later than the call.
 // A walk through the tree could not, since it would miss whatever moved behind it.
 func (j Job) Survey(ctx context.Context, cell Live) ([]Account, error) {
 	s, err := j.snapshot(ctx, cell)
@@ -163,7 +174,7 @@ func (j Job) Survey(ctx context.Context, cell Live) ([]Account, error) {
 	if err != nil {
 		return nil, err
 	}
-	return accounts.wrong(ctx)
+	return accounts.all(ctx)
 }
 
 // corrections has the true records of a cell's wrong accounts, by number.
