@@ -1,9 +1,11 @@
 package client_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
+	"ledgerline/client"
 	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/meta"
 )
@@ -55,5 +57,60 @@ func TestAVolumeThatARecoveryHidesHasAnAlarmAndCanBeReached(t *testing.T) {
 			}
 			gatewaytest.Eventually(t, "the end of the alarm", func() bool { return !strings.Contains(alarms(), "top-level") })
 		})
+	}
+}
+
+func TestAHiddenVaultGetsAPathBesideALockedVolume(t *testing.T) {
+	for name, decide := range map[string]func(*testing.T, *client.Client) ([]string, error){
+		"by a drop": func(t *testing.T, c *client.Client) ([]string, error) { return c.DropVolume(t.Context(), "/current") },
+		"by an adoption": func(t *testing.T, c *client.Client) ([]string, error) {
+			return c.AdoptVolume(t.Context(), "/current", "cell-0")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cells := gatewaytest.Start(t, 1).Grow(1)
+			admin, ctx := join(t, cells[0], gatewaytest.Admin, ample), t.Context()
+			must(admin.MakeVolume(ctx, "/current", 0o755, "cell-0"))
+			must(admin.Do(ctx, &meta.Request{Op: meta.OpCreate, Path: "/current/mine"}))
+			before := cells[0].Copy()
+			must(admin.Do(ctx, &meta.Request{Op: meta.OpRename, Path: "/current", ToPath: "/old"}))
+			vault := must(admin.MakeVolume(ctx, "/current", 0o755, "cell-1")).Inode
+			must(admin.Do(ctx, &meta.Request{Op: meta.OpMakeVault, Path: "/current", RetainMode: meta.Compliance, Period: 3600, TTL: 10}))
+			cells[0].Recover(before)
+			cells[0].Leap()
+			cells[0].Plant(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpHold, Path: "/current/mine", Name: "case"}})
+
+			operator := join(t, cells[0], gatewaytest.Admin, ample).client
+			gatewaytest.Eventually(t, "the alarm", func() bool {
+				alarms := strings.Join(must(operator.Status(ctx)).Cells[0].Alarms, "")
+				return strings.Contains(alarms, "are hidden") && !strings.Contains(alarms, "compare its root")
+			})
+			expect(t, codeOfDecision(operator.AdoptVolume(ctx, "/current", "cell-1")), meta.Retained)
+			renamed := must(decide(t, operator))
+			newcomer := join(t, cells[0], gatewaytest.User, ample).client
+			must(newcomer.Stat(ctx, "/current/mine"))
+			if len(renamed) != 1 || must(newcomer.Stat(ctx, renamed[0])).Inode != vault {
+				t.Errorf("%q were renamed", renamed)
+			}
+		})
+	}
+}
+
+func TestNoLockThatAPathLeadsToMovesAsHidden(t *testing.T) {
+	for more := range 2 {
+		cells := gatewaytest.Start(t, 1).Grow(more)
+		admin, ctx := join(t, cells[0], gatewaytest.Admin, ample), t.Context()
+		for _, cell := range admin.client.Cells() {
+			top := "/in-" + cell
+			must(admin.MakeVolume(ctx, top, 0o755, cell))
+			inner := must(admin.Mkdir(ctx, top+"/inner", 0o755)).Inode
+			must(admin.Do(ctx, &meta.Request{Op: meta.OpHold, At: inner, Name: "case"}))
+			for _, r := range []meta.Request{{Path: top, ToPath: top + "2"}, {At: inner, Path: "../.." + top, ToAt: inner, ToPath: "../.." + top + "2"}} {
+				r.Op, r.Flags = meta.OpRename, meta.Hidden|meta.NoReplace
+				if _, err := admin.Do(ctx, &r); !errors.Is(err, meta.NotPermitted) {
+					t.Errorf("of %d cells, %s gave %v", more+1, r.Path, err)
+				}
+			}
+		}
 	}
 }

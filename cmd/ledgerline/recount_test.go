@@ -4,14 +4,17 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"ledgerline/client"
 	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/internal/tools/backup"
 	"ledgerline/meta"
 )
 
@@ -165,25 +168,114 @@ func TestWhatChangesBehindACountIsCounted(t *testing.T) {
 	}
 }
 
-func TestAVolumeThatKeepsChangingIsLeftFull(t *testing.T) {
-	cell, c, s := startWithSession(t)
-	ctx := t.Context()
-	must(s.MkdirAll(ctx, "/v/d", 0o755))
-	watcher := must(c.Watch(ctx, "/v", 0))
+// outrun has a file made in a directory before each read of a feed.
+func outrun(cell *gatewaytest.Cell, dir string) {
 	cell.BeforeEach(func(call *meta.Call) {
-		if call.Op == meta.OpChanges {
-			cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpCreate, Path: "/v/" + rand.Text()}})
+		if call.Op == meta.OpWatch || call.Op == meta.OpChanges {
+			cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpCreate, Path: dir + "/" + rand.Text()}})
 		}
 	})
-	err := runLine(t, io.Discard, "quota set /v --bytes 1M")
-	usage := must(s.Do(ctx, &meta.Request{Op: meta.OpUsage, Path: "/v"})).Usage
-	if !errors.Is(err, errChanging) || usage.Files != meta.Uncounted || usage.Bytes != meta.Uncounted {
+}
+
+func TestAWalkThatWritersOutrunLeavesTheFiguresAndAnothersFeed(t *testing.T) {
+	cell, c, s := startWithSession(t)
+	r := &quotaRig{&invocation{Client: c, ctx: t.Context(), session: s}, t}
+	volume := r.write(meta.Request{Op: meta.OpMkdir, Path: "v"})
+	r.limit("/v")
+	r.write(meta.Request{Op: meta.OpSetUsage, Path: "v", Size: 7})
+	watcher := must(c.Watch(r.ctx, "/v", 0))
+	outrun(cell, "/v")
+	err := r.recount("/v")
+	usage := must(r.usageOf(volume))
+	if !errors.Is(err, errChanging) || uint64(usage.Files) != must(c.Stat(r.ctx, "/v")).Size || usage.Bytes != 7 {
 		t.Errorf("got %+v, %v", usage, err)
 	}
-	_, err = watcher.Next(ctx)
+	_, err = watcher.Next(r.ctx)
 	if err != nil {
 		t.Errorf("the count ended another's feed: %v", err)
 	}
+}
+
+func TestTheRootIsCountedBesideAVolumeThatNeverRests(t *testing.T) {
+	cell, c, s := startWithSession(t)
+	r := &quotaRig{&invocation{Client: c, ctx: t.Context(), session: s}, t}
+	r.write(meta.Request{Op: meta.OpMkdir, Path: "busy"})
+	r.limit("/busy")
+	r.limit("/")
+	r.write(meta.Request{Op: meta.OpSetUsage, Size: 7})
+	var made atomic.Int64
+	cell.BeforeEach(func(call *meta.Call) {
+		for i := 0; call.Op == meta.OpChanges && i <= meta.MaxList && made.Add(1) < 20*meta.MaxList; i++ {
+			cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpSetAttr, Path: "/busy/f", Set: meta.SetMtimeNow}})
+		}
+	})
+	r.write(meta.Request{Op: meta.OpCreate, Path: "busy/f"})
+	must(c.Watch(r.ctx, "/", 0))
+	r.expectRecounted("/", 1000)
+	if made.Load() >= 20*meta.MaxList {
+		t.Error("the count waited for the other volume to rest")
+	}
+}
+
+func TestACountDoesNotWaitForAnothersJob(t *testing.T) {
+	cell, c, s := startWithSession(t)
+	ctx, giveUp := context.WithCancel(t.Context())
+	r := &quotaRig{&invocation{Client: c, ctx: ctx, session: s}, t}
+	r.write(meta.Request{Op: meta.OpMkdir, Path: "v"})
+	r.write(meta.Request{Op: meta.OpCreate, Path: "v/f", Size: 600})
+	r.write(meta.Request{Op: meta.OpCreate, Path: "wide"})
+	for i := range meta.MaxSpread + 1 {
+		cell.Plant(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpLink, Path: "wide", ToPath: fmt.Sprint(i)}})
+	}
+	var reads atomic.Int64
+	cell.BeforeEach(func(call *meta.Call) {
+		cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpSetAttr, Flags: meta.Heavy, Path: "wide", Set: meta.SetMtimeNow}})
+		if call.Op == meta.OpChanges && reads.Add(1) > 20 {
+			giveUp()
+		}
+	})
+	r.limit("/v")
+	r.expectRoom("/v", 400)
+}
+
+// surveyBesideAWriter stands in for copies of a cell whose volume holds 600 bytes beside its new files, which never stop coming.
+func (r *quotaRig) surveyBesideAWriter(cell *gatewaytest.Cell, volume uint64, straddled bool) error {
+	var sizes atomic.Uint64
+	cell.BeforeEach(func(call *meta.Call) {
+		if call.Op == meta.OpSetUsage {
+			sizes.Add(1)
+			cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpCreate, Path: "/v/" + rand.Text(), Size: 1}})
+		}
+	})
+	return r.correctAccounts(volume, func() ([]backup.Account, error) {
+		counted := backup.Account{Usage: must(r.usageOf(volume)), TrueFiles: 1 + sizes.Load(), TrueBytes: 600 + sizes.Load(), Straddled: straddled}
+		return []backup.Account{{}, counted}, nil
+	})
+}
+
+func TestASurveysCorrectionKeepsTheWritesBesideIt(t *testing.T) {
+	for _, bytes := range []uint64{7, meta.Uncounted} {
+		cell, c, s := startWithSession(t)
+		r := &quotaRig{&invocation{Client: c, ctx: t.Context(), session: s}, t}
+		volume := r.write(meta.Request{Op: meta.OpMkdir, Path: "v"})
+		r.write(meta.Request{Op: meta.OpSetQuota, Path: "v"})
+		r.write(meta.Request{Op: meta.OpSetUsage, Path: "v", Size: bytes})
+		must(0, r.surveyBesideAWriter(cell, volume, false))
+		if usage := must(r.usageOf(volume)); usage.Bytes != 599+usage.Files || uint64(usage.Files) != 1+must(c.Stat(r.ctx, "/v")).Size {
+			t.Errorf("from %d bytes: %+v", bytes, usage)
+		}
+	}
+}
+
+func TestAVolumeIsFullIfOnlyASurveyFindsItsLinkOutside(t *testing.T) {
+	cell, c, s := startWithSession(t)
+	r := &quotaRig{&invocation{Client: c, ctx: t.Context(), session: s}, t}
+	volume := r.write(meta.Request{Op: meta.OpMkdir, Path: "v"})
+	r.limit("/v")
+	if err := r.surveyBesideAWriter(cell, volume, true); !errors.Is(err, errUncounted) {
+		t.Errorf("the survey gave %v", err)
+	}
+	r.expectRoom("/v", 0)
 }
 
 func TestAQuotaWhoseFirstCountBrokeOffIsCountedWhenItIsSetAgain(t *testing.T) {
