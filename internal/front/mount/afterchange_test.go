@@ -313,3 +313,40 @@ func TestAMergeTellsTheAPIsTouchFromItsSecondSave(t *testing.T) {
 		}
 	}
 }
+
+// After this mount's write, a client that stores no list saves (s), and then sets a recent mtime (t), the same again (r), or the mode (m).
+func TestAMergeKeepsOnlyAnMtimeThatWasSetAfterTheAPIsSave(t *testing.T) {
+	for rules, stands := range map[meta.Rules]map[string]bool{
+		meta.Rules8: {"s": false, "sm": false, "ts": false},
+		meta.Rules9: {"s": false, "sm": false, "ts": false, "st": true, "stm": true, "sr": true, "sts": false},
+	} {
+		r := newRigUnder(t, rules)
+		here := r.mount()
+		for steps, want := range stands {
+			r.ok(here.write(steps, "...."))
+			given := time.Now().Truncate(time.Microsecond).UnixNano() - 1
+			mine := r.openWith(here.path(steps), os.O_WRONLY|os.O_APPEND)
+			must(mine.WriteString("A"))
+			r.awaitAsking(here, mine)
+			for _, step := range steps {
+				file := must(r.client.Stat(t.Context(), steps))
+				request := meta.Request{Op: meta.OpSetAttr, Path: steps, Set: meta.SetMtime, Mtime: given, Mode: file.Mode}
+				switch step {
+				case 's':
+					content := must(r.store.Put(t.Context(), file, strings.NewReader("BB"), 2))
+					request.Set, request.Size, request.Digest, request.Value = meta.SetContent, content.Size, content.Digest, content.Locator
+				case 'r':
+					request.Mtime = file.Mtime
+				case 'm':
+					request.Set = meta.SetMode
+				}
+				must(r.session.Do(t.Context(), &request))
+			}
+			theirs := must(r.client.Stat(t.Context(), steps)).Mtime
+			r.ok(mine.Close())
+			if after := must(r.client.Stat(t.Context(), steps)).Mtime; (after == theirs) != want {
+				t.Errorf("%s under rules %d: it was dated %d, and is now %d", steps, rules, theirs, after)
+			}
+		}
+	}
+}

@@ -7,30 +7,7 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
-	"time"
-
-	"ledgerline/meta"
 )
-
-// TestAMergeKeepsARecentMtimeThatIsSetAfterTheAPIsSave is explained in journal/bugs/RJ2-a-merge-and-a-later-mtime.md.
-func TestAMergeKeepsARecentMtimeThatIsSetAfterTheAPIsSave(t *testing.T) {
-	r := newRig(t)
-	here := r.mount()
-	r.ok(here.write("f", "...."))
-	given := time.Now().Truncate(time.Microsecond).UnixNano() - 1
-	mine := r.openWith(here.path("f"), os.O_WRONLY|os.O_APPEND)
-	must(mine.WriteString("A"))
-	r.awaitAsking(here, mine)
-	content := must(r.store.Put(t.Context(), must(r.client.Stat(t.Context(), "f")), strings.NewReader("BB"), 2))
-	must(r.session.Do(t.Context(), &meta.Request{
-		Op: meta.OpSetAttr, Path: "f", Set: meta.SetContent, Size: content.Size, Digest: content.Digest, Value: content.Locator,
-	}))
-	must(r.session.Do(t.Context(), &meta.Request{Op: meta.OpSetAttr, Path: "f", Set: meta.SetMtime, Mtime: given}))
-	r.ok(mine.Close())
-	if after := must(r.client.Stat(t.Context(), "f")).Mtime; after != given {
-		t.Errorf("the merge replaced the given time, %d, with %d", given, after)
-	}
-}
 
 // TestALockTearsNoMappingThatSharesTheLockersPages is explained in journal/bugs/RJ6-a-lock-beside-a-mapping.md.
 func TestALockTearsNoMappingThatSharesTheLockersPages(t *testing.T) {

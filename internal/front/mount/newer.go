@@ -121,6 +121,7 @@ func (fs *filesystem) rebase(n *node) (meta.Attr, error) {
 	if err != nil {
 		return attr, err
 	}
+	touched := fs.lastTouch(n)
 	d, old := *n.draft, n.baseAttr()
 	appended := n.edits.Appended(d.size)
 	d.size, err = n.edits.LayOver(newer, n.scratch, d.size)
@@ -147,7 +148,7 @@ func (fs *filesystem) rebase(n *node) (meta.Attr, error) {
 	}
 	n.scratch.Close()
 	n.scratch = newer.Copy
-	n.setMergedDraft(&d, newer.History)
+	n.setMergedDraft(&d, newer.History, touched)
 	n.outdate()
 	return attr, nil
 }

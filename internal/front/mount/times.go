@@ -116,16 +116,32 @@ func (fs *filesystem) datesOfSave(n *node) contents.Dates {
 }
 
 // settingAfter finds whether a file's mtime was set after some moment, which came before its last save. That has some dates.
-func (t *laterTimes) settingAfter(moment, now int64, file *meta.Attr, saved contents.Dates) (_ contents.Dates, found bool) {
+// Touched is the cell's record of a setting since that save. Rules 8 keep none, so it is nil there.
+func (t *laterTimes) settingAfter(moment, now int64, file *meta.Attr, saved contents.Dates, touched *int64) (_ contents.Dates, found bool) {
 	sinceSave := contents.Dates{Mtime: file.Mtime, Decided: now, IsBound: true}
+	isRecorded := saved.Mtime == file.Mtime && saved.Decided != 0
 	switch {
-	case saved.Mtime == file.Mtime && saved.Decided != 0:
+	case touched != nil && *touched != 0 && !(isRecorded && saved.IsSet()): // a mount repeats a setting that the cell denied to its save
+		return sinceSave, true
+	case isRecorded:
 		wasThere := saved.IsBound && file.Mtime == t.checkedMtime
 		return saved, saved.IsSet() && saved.Decided > moment && !wasThere
+	case touched != nil:
+		return sinceSave, saved.Decided == 0 && !t.isTimeOfWrite(moment, file) // it then counts as set with the save
 	case saved.Mtime == 0:
-		return sinceSave, !t.mayBeOfSave(moment, file, saved.Decided) // it then counts as set with the save
+		return sinceSave, !t.mayBeOfSave(moment, file, saved.Decided)
 	}
 	return sinceSave, true
+}
+
+// isTimeOfWrite judges the mtime that a save without a list has given. The cell's own time is one, and so is a client's that is as exact and recent.
+func (t *laterTimes) isTimeOfWrite(moment int64, file *meta.Attr) bool {
+	return file.Mtime == file.Ctime || t.isRecent(file) && (file.Mtime > moment || file.Mtime%int64(time.Microsecond) != 0)
+}
+
+// isRecent reports whether a file's mtime lies between the contents that its save replaced and that save.
+func (t *laterTimes) isRecent(file *meta.Attr) bool {
+	return min(t.replacedMtime, t.replacedCtime)-int64(maxSkew) <= file.Mtime && file.Mtime <= file.Ctime+int64(maxSkew)
 }
 
 // wasWrittenAfter reports whether a save with some dates ends with a write that came after some moment.
@@ -136,23 +152,17 @@ func (t *laterTimes) wasWrittenAfter(moment int64, saved contents.Dates) bool {
 	return saved.Decided > moment && (saved.Mtime == 0 || !saved.IsSet())
 }
 
-// mayBeOfSave reports whether a file's mtime may come from a save that has recorded none. Written is when that save's draft was last
+// mayBeOfSave guesses, under rules 8, whether a file's mtime may come from a save that has recorded none. Written is when that save's draft was last
 // written, or 0. The cell takes that time if it lies between the former mtime and its own present, and otherwise dates the save itself.
 func (t *laterTimes) mayBeOfSave(moment int64, file *meta.Attr, written int64) bool {
 	isCells := file.Mtime == file.Ctime
 	if isCells && file.Atime == file.Mtime && file.Ctime != t.replacedCtime {
 		return false // a touch gives the atime too, and a save does not
 	}
-	if isCells && contents.HasChangedSinceSave(file) {
-		return false // the last change gave the mtime, and was no save
-	}
 	if written != 0 {
 		return file.Mtime == written || isCells && (file.Mtime < written || written <= t.replacedMtime)
 	}
-	isRecent := min(t.replacedMtime, t.replacedCtime)-int64(maxSkew) <= file.Mtime && file.Mtime <= file.Ctime+int64(maxSkew)
-	// A mount that stores no list gives the time of its write, which must not hide the later one at the moment.
-	mayBeOfWrite := file.Mtime < moment && file.Mtime%int64(time.Microsecond) != 0
-	return isCells || isRecent && mayBeOfWrite
+	return t.isTimeOfWrite(moment, file)
 }
 
 // maySetTimes takes nil for the certificate's user.
@@ -206,12 +216,21 @@ func (n *node) date(d *draft) {
 	n.later.supersede(meta.SetMtime)
 }
 
+// lastTouch returns what the cell has recorded of a setting of the mtime, or nil if it cannot say.
+func (fs *filesystem) lastTouch(n *node) *int64 {
+	reply, err := fs.reach(n, n.placeFor(anyThread), meta.Request{Op: meta.OpStat, Flags: meta.WithHistory}, fs.cell.do)
+	if err != nil || reply.Attr.Mtime != n.stored().Mtime {
+		return nil
+	}
+	return reply.Touched
+}
+
 // setMergedDraft is setDraft for one that has taken in another client's changes, which have some history.
-func (n *node) setMergedDraft(d *draft, history contents.History) {
+func (n *node) setMergedDraft(d *draft, history contents.History, touched *int64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	now := n.stamp()
-	setting, isSet := n.later.settingAfter(d.decided, now, &n.attr, history.Dates)
+	setting, isSet := n.later.settingAfter(d.decided, now, &n.attr, history.Dates, touched)
 	switch {
 	case d.base != contentOf(&n.attr): // the merge with a further save will decide
 	case isSet && n.later.withSave:
@@ -279,7 +298,7 @@ func (fs *filesystem) correctMtime(n *node, saved *draft, request meta.Request) 
 	}
 }
 
-// markTouch follows a touch of the mtime alone, which leaves the attributes of a save that the cell has dated.
+// markTouch follows a touch of the mtime alone, which leaves the attributes of a save that the cell has dated. Rules 8, and mounts of 0.7.0, have only those.
 // To give the same mtime again moves the ctime past it. It reports no failure, since the time is set either way.
 func (fs *filesystem) markTouch(n *node, p place, touched *meta.Attr, user *meta.User) {
 	if touched.Type != meta.TypeFile || touched.Size == 0 || !fs.shared && !fs.maySetTimes(user, n) {

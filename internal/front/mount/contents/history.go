@@ -46,12 +46,6 @@ func saveOf(blobLocator string) uint64 {
 	return parts.Version
 }
 
-// HasChangedSinceSave reports whether a file's last change is known to have been no save.
-func HasChangedSinceSave(file *meta.Attr) bool {
-	save := saveOf(file.Locator)
-	return save != 0 && file.Version > save+1
-}
-
 func isBlank(file *meta.Attr) bool { return file.Size == 0 || file.Digest == meta.Digest{} }
 
 // HistoryOf returns that of what a file points at. If that is lost, all of it counts as forgotten.
