@@ -94,7 +94,7 @@ func (c *Cache) Names(ctx context.Context, request *meta.Request) (*meta.Reply, 
 
 func (c *Cache) read(ctx context.Context, request *meta.Request) (*meta.Reply, error) {
 	// A read under another cell's lock must wait for its former holder's writes, of which no lease knows.
-	awaitsOthers := ctx.Value(locksKey{}) != nil && len(c.client.cells()) > 1
+	awaitsOthers := locksIn(ctx) != nil && len(c.client.cells()) > 1
 	isPlain := request.Handle == 0 && request.Session == 0 && (request.As == nil || c.client.IsAdmin())
 	// The cache heeds no flag of newer rules, and cannot tell whether the cell would.
 	isNewer := request.Needs() > meta.Rules7

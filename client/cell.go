@@ -258,7 +258,7 @@ func (c *cell) report(change func()) {
 
 // do is start with a wait.
 func (c *cell) do(ctx context.Context, session *cellSession, request *meta.Request) (*meta.Reply, error) {
-	if locks, ok := ctx.Value(locksKey{}).(*heldLocks); ok && request.Op != meta.OpOpenSession {
+	if locks := locksIn(ctx); locks != nil && request.Op != meta.OpOpenSession {
 		return c.doUnder(ctx, locks, session, request)
 	}
 	return c.doWith(ctx, nil, session, request)

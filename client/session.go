@@ -170,7 +170,7 @@ func (s *Session) Do(ctx context.Context, request *meta.Request) (*meta.Reply, e
 // do also returns the cell session in which a write succeeded.
 func (s *Session) do(ctx context.Context, request *meta.Request) (*meta.Reply, *cellSession, error) {
 	if cells := s.client.cells(); len(cells) == 1 {
-		reply, err := cells[0].doUnrouted(ctx, s.first.Load(), request)
+		reply, err := locksIn(ctx).fence(request, func(r *meta.Request) (*meta.Reply, error) { return cells[0].doUnrouted(ctx, s.first.Load(), r) })
 		if err != errAgain {
 			return reply, s.first.Load(), err
 		}

@@ -32,7 +32,7 @@ type heldLocks struct{ held, guarding []HeldLock }
 
 // UnderLocks returns a context for Client.Do and Session.Do that extends some locks to every cell.
 // A request waits until each write that was guarded by an earlier holder of one of held has been made, or never can be.
-// A write in a session is guarded by guarding, so it must be one that a lease can fence. With one cell this costs nothing.
+// A write in a session is guarded by guarding, so it must be one that a lease can fence. With one cell this takes no further request.
 func UnderLocks(ctx context.Context, held, guarding []HeldLock) context.Context {
 	if len(held)+len(guarding) == 0 {
 		return ctx
@@ -60,15 +60,38 @@ func (c *cell) doUnder(ctx context.Context, locks *heldLocks, s *cellSession, re
 	if slices.ContainsFunc(locks.guarding, HeldLock.isLost) {
 		return nil, meta.SessionEnded
 	}
-	guarding := slices.DeleteFunc(slices.Clone(locks.guarding), isOwn)
-	if len(guarding) == 0 {
-		return c.do(ctx, s, request)
+	if !slices.ContainsFunc(locks.guarding, func(l HeldLock) bool { return !isOwn(l) }) {
+		return locks.fence(request, func(r *meta.Request) (*meta.Reply, error) { return c.do(ctx, s, r) })
 	}
-	return s.doGuarded(ctx, guarding, *request)
+	return s.doGuarded(ctx, locks.guarding, *request)
+}
+
+// fence sends a write that only locks of its own cell guard, and has it name the newest. A cell that loses its last rounds
+// can lose a lock and keep its session, but keeps every older lock if it keeps that one. There may be no locks.
+// A Close would release the lease that it names, so it is not fenced.
+func (locks *heldLocks) fence(request *meta.Request, send func(*meta.Request) (*meta.Reply, error)) (*meta.Reply, error) {
+	if locks == nil || len(locks.guarding) == 0 || request.Lease != 0 || request.Op < meta.OpCreate || request.Op > meta.OpUnhold {
+		return send(request)
+	}
+	fenced := *request
+	for _, l := range locks.guarding {
+		fenced.Lease = max(fenced.Lease, l.ID)
+	}
+	reply, err := send(&fenced)
+	if errors.Is(err, meta.LeaseLost) {
+		return nil, fmt.Errorf("%w: lock %d was released meanwhile, or has been lost", meta.NoMajority, fenced.Lease)
+	}
+	return reply, err
+}
+
+// locksIn returns nil for a context that has none.
+func locksIn(ctx context.Context) *heldLocks {
+	locks, _ := ctx.Value(locksKey{}).(*heldLocks)
+	return locks
 }
 
 func (s *cellSession) doGuarded(ctx context.Context, guarding []HeldLock, request meta.Request) (*meta.Reply, error) {
-	homes := map[*cellSession]bool{}
+	newest := map[*cellSession]uint64{}
 	var indexes []int
 	for _, l := range guarding {
 		home, lost := l.holder()
@@ -78,16 +101,18 @@ func (s *cellSession) doGuarded(ctx context.Context, guarding []HeldLock, reques
 		if home == nil || request.Lease != 0 {
 			return nil, fmt.Errorf("%w: a write under another cell's lock needs that lock's session, and can name no lease", meta.Invalid)
 		}
-		homes[home] = true
-		indexes = append(indexes, home.cell.index)
+		newest[home] = max(newest[home], l.ID)
+		if home.cell != s.cell {
+			indexes = append(indexes, home.cell.index)
+		}
 	}
 	marker, err := s.mark(ctx, slices.Min(indexes), slices.Max(indexes))
 	if err != nil {
 		return nil, unsent(err)
 	}
 	defer s.unmark(marker)
-	for home := range homes {
-		_, err = home.cell.do(ctx, home, &meta.Request{Op: meta.OpKeepAlive})
+	for home, lock := range newest {
+		_, err = home.cell.do(ctx, home, &meta.Request{Op: meta.OpRenew, Lease: lock, TTL: meta.MaxTTLMillis})
 		if err != nil {
 			return nil, unsent(err)
 		}

@@ -35,6 +35,8 @@ type lease struct {
 	released chan struct{}
 	// renewedAt is when the grant, or the last renewal that succeeded, was sent, by uptime.Now.
 	renewedAt atomic.Int64
+	// confirmedAt is the same for the grant or the last confirmLocks.
+	confirmedAt atomic.Int64
 	// unsaved has as its keys the handles whose mapped writes it is to outlast.
 	unsaved sync.Map
 }
@@ -82,7 +84,15 @@ func (fs *filesystem) acquire(l lock) (*lease, error) {
 	}
 	taken.id = reply.Lease.ID
 	taken.renewedAt.Store(int64(sentAt))
+	taken.confirmedAt.Store(int64(sentAt))
+	_, err = persist(func() (*meta.Reply, error) { return nil, fs.cell.confirmLocks(context.Background(), taken.cell) })
+	if err != nil {
+		fs.cell.giveUp(taken, err)
+		taken.acknowledgeLoss()
+		return nil, errLockLost
+	}
 	fs.cell.leases.add(taken)
+	fs.cell.leases.watching.Do(func() { go fs.cell.watchLocks() })
 	go fs.keep(taken)
 	return taken, nil
 }

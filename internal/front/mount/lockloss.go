@@ -18,6 +18,8 @@ import (
 type leases struct {
 	mu  sync.Mutex
 	set map[*lease]struct{}
+	// watching starts watchLocks.
+	watching sync.Once
 }
 
 func (t *leases) add(l *lease) {
@@ -33,6 +35,12 @@ func (t *leases) remove(l *lease) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	delete(t.set, l)
+}
+
+func (t *leases) isEmpty() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.set) == 0
 }
 
 func (t *leases) matching(wanted func(*lease) bool) (found []*lease) {
@@ -66,7 +74,7 @@ func (t *leases) context(users ...*meta.User) context.Context {
 	for _, l := range t.matching(func(*lease) bool { return true }) {
 		lock := client.HeldLock{Session: l.session, ID: l.id}
 		held = append(held, lock)
-		if slices.ContainsFunc(users, l.binds) {
+		if slices.ContainsFunc(users, l.binds) && (!l.isReleased() || l.isLost()) {
 			guarding = append(guarding, lock)
 		}
 	}

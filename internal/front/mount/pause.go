@@ -33,7 +33,7 @@ type pause struct {
 func (fs *filesystem) mayCloseEarly(h *handle) bool {
 	n := h.node
 	mayReopen := fs.shared || n.stored().UID == h.owner && !n.denied.Load()
-	return h.closesEarly && mayReopen && n.stored().Nlink > 0 && n.stored().Xattrs == 0 && len(n.locks) == 0 && n.scratch.IsLocal()
+	return h.closesEarly && mayReopen && n.stored().Nlink > 0 && n.stored().Xattrs == 0 && len(n.locks) == 0 && fs.cell.leases.isEmpty() && n.scratch.IsLocal()
 }
 
 // saveAndClose sends a SetAttr as part of the handle's Close. It needs the work lock.
