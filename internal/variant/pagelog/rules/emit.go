@@ -261,11 +261,13 @@ func (w *writer) emitRename(c *meta.Call, from, to *found, number uint64) meta.C
 	if exchanges {
 		w.noteMoving(&to.node, target, source)
 	}
-	// A file that was fixed or held before could not have moved.
+	// A file that was fixed before could not have moved.
 	if from.membership == fixed {
 		w.fixWay(to.way)
 	}
-	w.beginPins(&from.node, to.way)
+	if c.Flags&meta.AndHold != 0 {
+		w.beginPins(&from.node, to.way)
+	}
 	sourceGrowth, targetGrowth := growthBy(&from.node, -1), growthBy(&from.node, 1)
 	w.detach(from)
 	if replaces {
@@ -306,9 +308,7 @@ func (w *writer) noteMoving(n *node, from, to place) {
 		return
 	}
 	w.recordMove(n.inode)
-	if w.isVersion8() {
-		n.opened = w.now
-	}
+	n.opened = w.now
 }
 
 // move stamps an inode that has been detached, and attaches it at another place.
@@ -324,7 +324,7 @@ func (w *writer) move(f *found, to place, number uint64) {
 // emitChange is for the writes that announce a change of their subject. The last handle of an orphan may be about to close.
 func (w *writer) emitChange(dst []byte, c *meta.Call, f *found, number uint64, destroys bool) ([]byte, meta.Code) {
 	if c.Op == meta.OpSetAttr && c.Set == 0 {
-		declared := w.declaredState(c, &f.node, f.access)
+		declared := declaredState(c, &f.node, f.access)
 		givesUp := c.Flags&meta.Abandon != 0 && f.access&meta.Write != 0
 		standIn := f.standIn && !givesUp
 		if declared != f.membership || standIn != f.standIn {
@@ -396,7 +396,7 @@ func (w *writer) changedNode(c *meta.Call, f *found, number uint64) node {
 		if fillsUnderHold(f, &n) {
 			n.filled = number
 		}
-		n.membership = w.declaredState(c, &n, f.access)
+		n.membership = declaredState(c, &n, f.access)
 	case meta.OpSetXattr, meta.OpRemoveXattr:
 		w.changeXattr(c, &n)
 	case meta.OpRetain:
@@ -610,14 +610,15 @@ func (w *writer) emitSetting(c *meta.Call, f *found) {
 		})
 	case meta.OpSetUsage:
 		old := readAccount(w.value(w.key(accounts, f.inode)))
+		files, bytes := int64(c.Files), int64(c.Size)
+		if c.Flags&meta.Relative != 0 {
+			files, bytes = moved(old.files, c.Files, c.Start), moved(old.bytes, c.Size, c.Length)
+		}
 		w.amendAccount(meta.Root, func(a *account) {
-			a.files = rebalanced(a.files, old.files, int64(c.Files))
-			a.bytes = rebalanced(a.bytes, old.bytes, int64(c.Size))
+			a.files = rebalanced(a.files, old.files, files)
+			a.bytes = rebalanced(a.bytes, old.bytes, bytes)
 		})
-		w.amendAccount(f.inode, func(a *account) {
-			a.files = int64(c.Files)
-			a.bytes = int64(c.Size)
-		})
+		w.amendAccount(f.inode, func(a *account) { a.files, a.bytes = files, bytes })
 	case meta.OpSetShares:
 		key := w.named(shares, c.Name)
 		var count string
