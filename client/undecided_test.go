@@ -82,6 +82,9 @@ func TestAClientThatKnewAnEntryFollowsTheDecisionAgainstIt(t *testing.T) {
 	uses["dir/f"] = meta.OpCreate
 	plant(1, meta.Request{Op: meta.OpHold, Path: "locked", Name: "case"})
 	plant(2, meta.Request{Op: meta.OpCreate, Path: "twice", Mode: 0o644})
+	for cell := range 2 {
+		plant(1+cell, meta.Request{Op: meta.OpHold, Path: "twice", Name: "case"})
+	}
 	cells[0].Leap()
 	gatewaytest.Eventually(t, "the mending", func() bool {
 		alarms := strings.Join(must(admin.client.Status(ctx)).Cells[0].Alarms, "")

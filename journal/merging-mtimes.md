@@ -29,5 +29,5 @@ Each save records its last such event, and a merge compares that with the draft'
 
 ## What remains
 
-A save through the API records no dates, which is RJ2. A field in the inode would end that, and the guess about a time that was found in the cell: the cell's time of the last request that gave an mtime by itself, which a save clears.
-A merge that is saved by a writer who is not the owner records its own time, since the list must say which mtime the cell was offered. A time that is set to the value that the file already has cannot be seen at all. Both errors give the present.
+A save through the API records no dates, which was RJ2. Rules 9 [record a setting since the save](bugs/RJ2-a-merge-and-a-later-mtime.md#the-sixth-fix).
+A merge that is saved by a writer who is not the owner records its own time, since the list must say which mtime the cell was offered. A time that is set again to the value that a save's list has as set cannot be told from a mount's own repetition of it. Both errors give the present.

@@ -108,3 +108,19 @@ It takes a save whose client recorded no dates. Take a recent time T from before
 T must give way in the first and stand in the second. It gives way, since an early mtime hides a write from `make`. The known test is `TestAMergeKeepsARecentMtimeThatIsSetAfterTheAPIsSave`.
 Likewise, a time that came with such a save may have been chosen before this mount's write or after it, and only that client knew.
 Our own API clients could store lists, but 0.6.0 and programs that use the protocol directly would not. The first case can also be ended only so, or by a new field in every inode, which 0.6.0's cells cannot hold.
+
+## The sixth fix
+
+Under rules 9 a regular file has the part *touched*: when it was given an mtime by a write that was no save. A save clears it, and a merge reads it with one more `Stat`.
+
+| Option | Verdict |
+|---|---|
+| Record every mtime that a client gives, also with a save. | 13 bytes in every file that a mount saves. It would still not say when a client without a list chose that time. |
+| A bit in the attributes | Their byte of extras is full, and old clients must read them. |
+| Only a setting by itself, in a section that a `Stat` asks for | Chosen. It costs 12 bytes in a file whose mtime was set after its last save, as `rsync -t` does. |
+
+The fifth fix's use of the locator's version was wrong. Versions are the cell's write numbers, so after any other write in the cell a save passed for a later touch, and a merge then kept the mtime of another version. A `chmod` after the save did the same. That guess is deleted, for rules 8 too.
+
+An mtime that comes with a save without a list counts as set at that call, which is all that the cell is told. If it looks like the time of a write it gives way, which is the mistake that `make` and `rsync` survive.
+
+Test: `TestAMergeKeepsOnlyAnMtimeThatWasSetAfterTheAPIsSave`, which replaces the known one, and the case `08-touched.txt`.

@@ -37,10 +37,9 @@ func (t *leases) remove(l *lease) {
 	delete(t.set, l)
 }
 
-func (t *leases) isEmpty() bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return len(t.set) == 0
+// binding returns those whose holders any of some users may be working for.
+func (t *leases) binding(users []*meta.User) []*lease {
+	return t.matching(func(l *lease) bool { return slices.ContainsFunc(users, l.binds) })
 }
 
 func (t *leases) matching(wanted func(*lease) bool) (found []*lease) {
@@ -57,7 +56,7 @@ func (t *leases) matching(wanted func(*lease) bool) (found []*lease) {
 // permit says whether some users may change anything. It must be asked after the session
 // for the change has been chosen: a lease that is not lost then belongs to that session.
 func (t *leases) permit(users ...*meta.User) (err error) {
-	for _, l := range t.matching(func(l *lease) bool { return slices.ContainsFunc(users, l.binds) }) {
+	for _, l := range t.binding(users) {
 		if l.isLost() {
 			return errLockLost
 		}

@@ -33,7 +33,8 @@ type pause struct {
 func (fs *filesystem) mayCloseEarly(h *handle) bool {
 	n := h.node
 	mayReopen := fs.shared || n.stored().UID == h.owner && !n.denied.Load()
-	return h.closesEarly && mayReopen && n.stored().Nlink > 0 && n.stored().Xattrs == 0 && len(n.locks) == 0 && fs.cell.leases.isEmpty() && n.scratch.IsLocal()
+	needsFence := len(n.locks) > 0 || len(fs.cell.leases.binding(n.authors())) > 0 // a Close would release the lock that it names
+	return h.closesEarly && mayReopen && n.stored().Nlink > 0 && n.stored().Xattrs == 0 && !needsFence && n.scratch.IsLocal()
 }
 
 // saveAndClose sends a SetAttr as part of the handle's Close. It needs the work lock.
