@@ -21,8 +21,13 @@ var errUncounted = errors.New("so it counts as full until that is mended and `le
 // errChanging ends a walk that writers kept outrunning. A survey can still count the account.
 var errChanging = errors.New("it kept changing while it was listed")
 
-// maxCounts is how often a count goes back to the directories that have changed meanwhile.
-const maxCounts = 200
+const (
+	// maxCounts is how often a count goes back to the directories that have changed meanwhile.
+	maxCounts = 200
+	// It stops sooner once it has listed the account maxRereads times over, and spareEntries more.
+	maxRereads   = 3
+	spareEntries = 1_000_000
+)
 
 // counter adds up one account as spec/SPEC.md §10 does. A walk alone would miss what moves
 // behind it, so the counter reads the volume's feed, and lists again what that names.
@@ -32,11 +37,13 @@ type counter struct {
 	account uint64
 	// cursor is where the feed's unread events begin.
 	cursor uint64
-	// mu guards listed and linked during a walk.
+	// mu guards listed, linked and entries during a walk.
 	mu sync.Mutex
 	// listed has the directories, and linked the charges of the files with several links, by inode.
 	listed map[uint64]*subtotal
 	linked map[uint64]linkedFile
+	// entries counts those of all passes.
+	entries uint64
 
 	// The rest is the result of the latest pass.
 	files, bytes uint64
@@ -153,6 +160,9 @@ func (c *counter) countUntilQuiet() error {
 		}
 		if err != nil || !changed {
 			return err
+		}
+		if c.entries > maxRereads*c.files+spareEntries {
+			break
 		}
 	}
 	return errChanging
@@ -364,6 +374,7 @@ func (c *counter) add(e *walk.Entry) error {
 	defer c.mu.Unlock()
 	dir := e.Parent.Note.(*subtotal)
 	dir.files++
+	c.entries++
 	if err != nil {
 		return err
 	}
