@@ -56,9 +56,6 @@ func (t *Tree) retire(e *extent) {
 	t.retired = append(t.retired, e)
 	t.retiredBlocks += e.blocks
 	worthwhileBytes := max(minRetiredBytes, t.space.fileBlocks()*blockBytes/32)
-	if !t.isLayered.Load() {
-		worthwhileBytes = max(worthwhileBytes, t.bufferedBytes)
-	}
 	if t.retiredBlocks*blockBytes >= worthwhileBytes {
 		t.wantsCommit = true
 	}
@@ -106,11 +103,7 @@ func (t *Tree) commit(s save) error {
 		return err
 	}
 	t.space.reclaim(s.retired)
-	// A store that is in use keeps its room. It would soon need that again, and freeing can cost a disk as much as writing.
-	if !t.isClosing.Load() {
-		return nil
-	}
-	return t.space.cutOff(t.disk.truncateLeaves)
+	return t.shrink()
 }
 
 func (t *Tree) beginSave(isWhole bool) (s save) {
@@ -124,7 +117,7 @@ func (t *Tree) beginSave(isWhole bool) (s save) {
 	if commits {
 		t.gather()
 	}
-	if commits && !t.isCommitted && (isWhole || !t.isLayered.Load()) {
+	if isWhole && !t.isCommitted {
 		for b := range t.level.Load().all() {
 			// The next Open should find no garbage.
 			b.spooled.isStale = b.spooled.isStale || t.isClosing.Load()
@@ -165,7 +158,7 @@ func (t *Tree) takeSpooled() (taken []savedBranch) {
 
 func (t *Tree) snapshot() *root {
 	l := t.level.Load()
-	r := &root{isLayered: t.isLayered.Load(), oldest: t.applied, newest: max(t.applied, t.newest), secret: t.secret}
+	r := &root{oldest: t.applied, newest: max(t.applied, t.newest), secret: t.secret}
 	r.branches = make([]savedBranch, 0, l.count())
 	t.isCommitted = true
 	for b := range l.all() {
@@ -197,9 +190,14 @@ func (t *Tree) dropReels(r *root) (dropped []*extent) {
 	for _, reel := range t.reels {
 		spoolBytes += reel.blocks * blockBytes
 	}
-	if firstName < t.renewedBelow || spoolBytes <= liveBytes*5/2+minRetiredBytes {
-		return dropped
+	if firstName >= t.renewedBelow && spoolBytes > liveBytes*5/2+minRetiredBytes {
+		t.renewSpool()
 	}
+	return dropped
+}
+
+// renewSpool makes all the present reels garbage within a lap.
+func (t *Tree) renewSpool() {
 	t.renewedBelow = t.serial.Load()
 	for b := range t.level.Load().all() {
 		if b.spooled.name != 0 {
@@ -207,5 +205,4 @@ func (t *Tree) dropReels(r *root) (dropped []*extent) {
 			t.wheel.add(b)
 		}
 	}
-	return dropped
 }
