@@ -2,11 +2,19 @@
 
 package confine
 
-import "testing"
+import (
+	"os"
+	"syscall"
+	"testing"
+)
 
 // The kernel holds 512 MiB for this, of the memory that it allows for all of the machine's sockets.
 func TestHoardingInClosedSocketsIsNoticed(t *testing.T) {
-	m := newMachine(t, nil)
+	var warden *syscall.Credential
+	if os.Geteuid() == 0 {
+		warden = &syscall.Credential{Uid: nobody, Gid: nobody}
+	}
+	m := newMachine(t, warden)
 	m.Hoard = "closed sockets"
 	outcomes, pid, _ := m.attackConfined()
 	if outcomes[m.Hoard] == succeeded && m.policy.Excess(pid) == nil {

@@ -86,7 +86,7 @@ func (p *Policy) Excess(pid int) error {
 		if p.MemoryBytes > 0 && held > p.MemoryBytes {
 			return fmt.Errorf("it holds %d MiB of memory", held>>20)
 		}
-		if p.MemoryBytes > 0 && socketsHoldOver(process, p.MemoryBytes-held) {
+		if p.MemoryBytes > 0 && socketsHoldOver(process, status.UIDs[0], p.MemoryBytes-held) {
 			return fmt.Errorf("it holds over %d MiB of memory, with its sockets' buffers", p.MemoryBytes>>20)
 		}
 		stat, _ := process.Stat()

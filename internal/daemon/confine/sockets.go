@@ -7,9 +7,10 @@ import (
 	"github.com/prometheus/procfs"
 )
 
-// socketsHoldOver reports whether more than some bytes wait in the buffers of a process's open sockets, which no limit of the kernel counts.
+// socketsHoldOver reports whether more than some bytes wait in the buffers of a process's sockets, which no limit of the kernel counts.
+// One that has been closed belongs to no process. Recent kernels still name its user, which is enough if that is a separate one.
 // The list of all sockets is long beside a gateway, so it is read only if they hold that much together.
-func socketsHoldOver(process procfs.Proc, bytes int64) bool {
+func socketsHoldOver(process procfs.Proc, user uint64, bytes int64) bool {
 	system, err := procfs.NewDefaultFS()
 	if err != nil || allSocketsBytes(system) <= bytes {
 		return false
@@ -29,7 +30,7 @@ func socketsHoldOver(process procfs.Proc, bytes int64) bool {
 	udp6, _ := system.NetUDP6()
 	for _, sockets := range []procfs.NetTCP{tcp, tcp6, procfs.NetTCP(udp), procfs.NetTCP(udp6)} {
 		for _, s := range sockets {
-			if own[fmt.Sprintf("socket:[%d]", s.Inode)] {
+			if own[fmt.Sprintf("socket:[%d]", s.Inode)] || s.UID == user && isSeparateUser(user) {
 				bytes -= int64(s.TxQueue + s.RxQueue)
 			}
 		}

@@ -2,11 +2,13 @@ package confine
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"ledgerline/internal/daemon/osdisk"
@@ -80,5 +82,23 @@ func TestAShortageLeavesNoMeasureOut(t *testing.T) {
 		if isLack(lackIfRefused(os.NewSyscallError("mount", shortage))) {
 			t.Errorf("after %q the program would run without the measure", shortage)
 		}
+	}
+}
+
+func TestHoardingInASeparateUsersClosedSocketsIsNoticed(t *testing.T) {
+	m := newMachineWithUsers(t)
+	m.Hoard = "closed sockets"
+	outcomes, pid, _ := m.attackConfined()
+	//lint:ignore SA1019 The warden reads the same list.
+	sockets := must(must(procfs.NewDefaultFS()).NetTCP())
+	isNamed := false
+	for _, s := range sockets {
+		isNamed = isNamed || s.Inode == 0 && s.TxQueue > 0 && s.UID == uint64(m.policy.user())
+	}
+	if !isNamed {
+		t.Skip("this kernel does not name the user of a closed socket")
+	}
+	if excess := fmt.Sprint(m.policy.Excess(pid)); !strings.Contains(excess, "buffers") {
+		t.Fatalf("after %v the excess is %s", outcomes[m.Hoard], excess)
 	}
 }

@@ -104,6 +104,10 @@ func (c *conn) run() {
 	halves.Go(func() { c.close(c.keepReading()) })
 	halves.Go(func() { c.close(c.keepWriting()) })
 	<-c.ctx.Done()
+	// What is unsent would count as this node's memory for as long as the peer left it unread.
+	if context.Cause(c.ctx) != context.Canceled {
+		reset(c.socket.Conn)
+	}
 	c.socket.Close() // not the TLS connection, whose farewell could block
 	halves.Wait()
 	c.takeOutbox(nil)

@@ -5,11 +5,13 @@ import (
 	"crypto/ed25519"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"io"
 	"log/slog"
 	"net"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -249,6 +251,20 @@ func TestAPeerThatDoesNotReadLosesItsLink(t *testing.T) {
 	}
 	if err := c.monitor.whyDown(); err != errOutboxFull {
 		t.Errorf("the link went down because %v", err)
+	}
+}
+
+// An orderly close would leave them in the kernel, where they count against an executor's memory.
+func TestALinkThatGoesDownDropsItsUnsentBytes(t *testing.T) {
+	c := newCell(t)
+	peer := c.rogue("e1", 1)
+	m := &wire.Message{Body: &wire.Message_Deliveries{Deliveries: &wire.Deliveries{Deliveries: []*wire.Delivery{{Round: make([]byte, 1<<20)}}}}}
+	for range 2 * maxOutboxBytes >> 20 {
+		c.monitor.Send("e1", m)
+	}
+	_, err := io.Copy(io.Discard, peer.NetConn())
+	if !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the peer reads on to %v", err)
 	}
 }
 
