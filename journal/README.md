@@ -14,7 +14,7 @@ what went wrong. Figures from a "shared" or "busy" machine are good for proporti
 | **Built both ways** | [standbys](standbys.md), [timer-reports](timer-reports.md), [tallying-timers](tallying-timers.md), [overlapped-sync](overlapped-sync.md), [reads-outside-the-log](reads-outside-the-log.md), [checkpoint-interval](checkpoint-interval.md), [lateness-deadline](lateness-deadline.md), [a-standing-challenger](a-standing-challenger.md) |
 | **Speed: measurements** | [against-the-release](against-the-release.md), [earlier-benchmarks](earlier-benchmarks.md), [one-machine](one-machine.md), [where-a-request-waits](where-a-request-waits.md), [what-faults-cost](what-faults-cost.md), [cost-of-the-fixes](cost-of-the-fixes.md), [cost-of-rules-8](cost-of-rules-8.md), [the-second-variants-in-a-cell](the-second-variants-in-a-cell.md), [load-generator](load-generator.md), [etcd-mapping](etcd-mapping.md) |
 | **Speed: a request's path** | [previews](previews.md), [checkpoint-turns](checkpoint-turns.md), [the-seats-host](the-seats-host.md), [wake-ups](wake-ups.md), [paying-for-work](paying-for-work.md), [a-slower-beat](a-slower-beat.md), [a-beat-that-follows-the-cell](a-beat-that-follows-the-cell.md), [one-intake](one-intake.md), [outside-the-variants](outside-the-variants.md), [links](links.md), [reading-in-batches](reading-in-batches.md), [gateway-costs](gateway-costs.md) |
-| **Speed: disks and memory** | [shared-disk](shared-disk.md), [logs-go-first](logs-go-first.md), [smaller-logs](smaller-logs.md), [memory-outside-the-heap](memory-outside-the-heap.md), [sizing-memory](sizing-memory.md) |
+| **Speed: disks and memory** | [shared-disk](shared-disk.md), [logs-go-first](logs-go-first.md), [smaller-logs](smaller-logs.md), [memory-outside-the-heap](memory-outside-the-heap.md), [sizing-memory](sizing-memory.md), [variant-btree-at-size](variant-btree-at-size.md) |
 | **Speed through faults** | [cold-successors](cold-successors.md), [stores-stay-warm](stores-stay-warm.md), [a-cold-successor](a-cold-successor.md), [the-successor-comes-first](the-successor-comes-first.md), [tail-after-overtaking](tail-after-overtaking.md), [leaving-a-gateway](leaving-a-gateway.md) |
 | **Overload** | [overload](overload.md), [admission](admission.md), [starvation](starvation.md), [waiting-for-the-slowest](waiting-for-the-slowest.md), [one-flow-controller](one-flow-controller.md), [refusals-that-feed-themselves](refusals-that-feed-themselves.md), [a-rating-that-is-too-high](a-rating-that-is-too-high.md), [one-brake](one-brake.md), [replies-that-fill-the-links](replies-that-fill-the-links.md), [hostile-users](hostile-users.md) |
 | **Scale** | [full-size](full-size.md), [earlier-scale](earlier-scale.md), [the-stand-in](the-stand-in.md), [sowing](sowing.md), [machines-without-a-node](machines-without-a-node.md), [many-connections](many-connections.md), [dialling-on-use](dialling-on-use.md), [idle-watchers](idle-watchers.md) |

@@ -33,3 +33,5 @@ Three machines with ext4 volumes of 1 GiB, on four cores, with an administrator'
 The log is not trimmed while only one machine has a copy, so the room runs out. That load took about 25 kB a second, so the least room would last it eleven minutes.
 As before, the six stores on the full disks were taken for damaged after about a minute of failed starts, and were rebuilt once there was room.
 A monitor that restarts on a full disk loses the rest of its last file, and may not start at all.
+
+Refusing writes before the room is gone would only put the stop off (J69). The leader refuses reads too once it has committed nothing for a while, so even a cell that only reads goes on writing its log.

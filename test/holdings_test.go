@@ -14,9 +14,23 @@ import (
 	"ledgerline/meta"
 )
 
+// expectSmallestMemory holds the seats to 256 MiB and a quarter, while they have so many of something.
+func expectSmallestMemory(t *testing.T, status cell.Status, count int, what string) {
+	const memoryMiB = 256
+	for _, n := range status.With("active") {
+		process, err := procfs.NewProc(n.PID)
+		setUp(t, err)
+		held, err := process.NewStatus()
+		setUp(t, err)
+		if held.RssAnon>>20 > memoryMiB*5/4 {
+			t.Fatalf("%d %s make %s hold %d MiB, and it has %d", count, what, n.Variant, held.RssAnon>>20, memoryMiB)
+		}
+	}
+}
+
 // The quotas of the live tables are the same whatever memory the executors have.
 func TestHandlesWithinTheQuotasFitTheSmallestExecutor(t *testing.T) {
-	const memoryMiB, batch = 256, 20_000
+	const batch = 20_000
 	c := startCellOfUsers(t, slices.Concat(smallCell, []string{"--executor-memory", "256MiB"})...)
 	status, err := c.Await(patientContext(t), cell.Status.Whole)
 	setUp(t, err)
@@ -38,15 +52,7 @@ func TestHandlesWithinTheQuotasFitTheSmallestExecutor(t *testing.T) {
 	for handles := batch; handles < meta.MaxHandles && !refused.Load(); handles += batch {
 		sessions = append(sessions, c.admin.do(meta.Request{Op: meta.OpOpenSession, TTL: meta.MaxTTLMillis}).Session)
 		setUp(t, sendPipelined(patientContext(t), untilRefused, batch, 500, open))
-		for _, n := range status.With("active") {
-			process, err := procfs.NewProc(n.PID)
-			setUp(t, err)
-			held, err := process.NewStatus()
-			setUp(t, err)
-			if held.RssAnon>>20 > memoryMiB*5/4 {
-				t.Fatalf("%d handles with leases make %s hold %d MiB, and it has %d", handles, n.Variant, held.RssAnon>>20, memoryMiB)
-			}
-		}
+		expectSmallestMemory(t, status, handles, "handles with leases")
 	}
 	isShort := func() bool { return strings.Contains(strings.Join(c.Status().Alarms, " "), "short of memory") }
 	if !holdsWithin(time.Minute, isShort) {

@@ -20,3 +20,9 @@ A socket that has been closed belongs to no process, so what it has yet to send 
 ## Attacked
 
 The change was only read, and no fault was seen.
+
+## Closed sockets
+
+Recent kernels go on naming the user of a socket that has been closed. So the warden counts those of an executor that has a user of its own (`TestHoardingInASeparateUsersClosedSocketsIsNoticed`).
+A liar could then have had an honest executor killed, by leaving unread what that had sent on link after link. So a link that goes down is reset, which drops its unsent bytes (`link.TestALinkThatGoesDownDropsItsUnsentBytes`).
+`TestHoardingInClosedSocketsIsNoticed` now runs under an ordinary user, and still fails.

@@ -36,3 +36,5 @@ The warden now kills one that has over an eighth of them, or 128 if that is more
 
 With the warden frozen, executors of all four variants gave a processor profile, a trace, a heap profile and their metrics on 80 connections each, and the cell took a write, under root and under an ordinary user.
 By reading, no other allowed call makes an epoll instance or a copy of a descriptor.
+
+A user namespace for each executor would give it its own count of threads. It was not built. The kernel holds the sum of such namespaces only to the warden's own limit, so a liar with copies in several cells could take the eighth that is now left to the trusted nodes.
