@@ -49,8 +49,8 @@ type cell struct {
 	successorFirst     bool
 	// rangeBytes is for the executors that start from now on. If 0, it is the constant.
 	rangeBytes int
-	// maxHoldings is for those too.
-	maxHoldings int
+	// memoryBytes is for those too.
+	memoryBytes int64
 	// afterJob, unless nil, is called each time that a worker has finished a job.
 	afterJob func(*executor)
 	// delays, unless nil, is given each answer to a range, and the way to deliver it.
@@ -110,7 +110,7 @@ func (c *cell) add(id string, h habit) *executor {
 // start begins an instance, which opens its store and then hears its peers.
 func (c *cell) start(e *executor, env *nodetest.Env) {
 	e.env = env
-	e.Manager = checkpoint.New(env, &node.Cell{RangeBytes: cmp.Or(c.rangeBytes, rangeBytes), MaxHoldings: c.maxHoldings}, func() (_ variant.Store, err error) {
+	e.Manager = checkpoint.New(env, &node.Cell{RangeBytes: cmp.Or(c.rangeBytes, rangeBytes), MemoryBytes: c.memoryBytes}, func() (_ variant.Store, err error) {
 		e.store, err = openStore(env.Disk(), e.habit)
 		return e.store, err
 	})

@@ -122,7 +122,7 @@ func (mgr *Manager) isFarAhead(number uint64) bool {
 	for earlier := mgr.applied + 2; earlier < number; earlier++ {
 		bytes += mgr.certificates[earlier].GetSize()
 	}
-	return bytes >= aheadBytes
+	return bytes > uint64(mgr.shareBytes)
 }
 
 // resume asks for a checkpoint's next parts, if the budget allows. The wait for that does not count against their sources.

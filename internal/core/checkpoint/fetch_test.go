@@ -150,9 +150,13 @@ func TestALiarCannotDrawOutACheckpointPieceByPiece(t *testing.T) {
 	}
 }
 
+// shareBytes is that of an executor of 2 GiB.
+const shareBytes = 128 << 20
+
 func TestFewLargeCheckpointsAreFetchedAhead(t *testing.T) {
-	for size, want := range map[uint64]int{1 << 20: fetchAhead, aheadBytes / 2: 3, 2 * aheadBytes: 2} {
+	for size, want := range map[uint64]int{1 << 20: fetchAhead, shareBytes / 2: 4, 2 * shareBytes: 2} {
 		b := newBench("a1", "b1")
+		b.manager.shareBytes = shareBytes
 		for number := range uint64(missedCheckpoints) {
 			b.manager.certificates[number+1] = &wire.Certificate{Number: number + 1, Size: size}
 		}
@@ -164,8 +168,9 @@ func TestFewLargeCheckpointsAreFetchedAhead(t *testing.T) {
 }
 
 func TestFewLargeCheckpointsStayInMemory(t *testing.T) {
-	for size, want := range map[int]int{1 << 20: cachedCheckpoints, cachedBytes / 2: 3, 2 * cachedBytes: 1} {
+	for size, want := range map[int]int{1 << 20: cachedCheckpoints, shareBytes / 2: 3, 2 * shareBytes: 1} {
 		mgr := newBench().manager
+		mgr.shareBytes = shareBytes
 		for range missedCheckpoints {
 			mgr.applied++
 			mgr.held[mgr.applied] = &held{size: size, changes: []byte{}}

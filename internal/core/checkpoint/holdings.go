@@ -13,6 +13,8 @@ import (
 const (
 	holdingTables = "hkls"
 	mostHoldings  = meta.MaxHandles + meta.MaxCacheLeases + meta.MaxLeases + meta.MaxSessions
+	// memoryPerHolding leaves them about a quarter of the memory.
+	memoryPerHolding = 1 << 10
 	// A count waits for at least one change in recountParts of the limit, so it costs a few reads for each change.
 	// While there are too many, one is also made every recountCheckpoints.
 	recountParts       = 8

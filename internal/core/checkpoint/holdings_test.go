@@ -9,7 +9,7 @@ import (
 func TestAnExecutorSaysWhileItHasTooManyHoldings(t *testing.T) {
 	const limit = 400
 	c := newCell(t, "a1", "b1")
-	c.maxHoldings = limit
+	c.memoryBytes = limit << 10
 	e := c.add("c1", habit{flushEvery: 1})
 	c.awaitCurrent(e)
 	change := func(first, end uint64, deleted bool) {

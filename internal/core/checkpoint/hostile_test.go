@@ -29,7 +29,7 @@ type letter struct {
 func newBench(peers ...string) *bench {
 	b := &bench{random: rand.NewChaCha8([32]byte{})}
 	b.manager = &Manager{
-		env: b, storing: b, view: new(wire.View), ready: true, rangeBytes: 300, partBytes: 100,
+		env: b, storing: b, view: new(wire.View), ready: true, rangeBytes: 300, partBytes: 100, shareBytes: 1 << 40,
 		certificates: map[uint64]*wire.Certificate{}, held: map[uint64]*held{}, fetcher: newFetcher(),
 	}
 	for _, id := range peers {

@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 
 	"ledgerline/internal/core/bulk"
 	"ledgerline/internal/core/node"
@@ -26,9 +27,9 @@ const (
 	maxPipeline = 4
 	// cachedCheckpoints is how many applied checkpoints stay in memory for peers.
 	cachedCheckpoints = 6
-	// One can have hundreds of megabytes. So those behind the last applied have at most cachedBytes,
-	// and no more are fetched while aheadBytes wait for the store.
-	cachedBytes, aheadBytes = 64 << 20, 128 << 20
+	// One can have hundreds of megabytes. So those behind the last applied may have one part in checkpointParts
+	// of the memory, and no more are fetched while as much waits for the store.
+	checkpointParts = 16
 	// maxCertificates bounds those ahead of the store. The monitors bound those behind it, by what they let be forgotten.
 	maxCertificates = 8192
 )
@@ -47,6 +48,8 @@ type Manager struct {
 
 	// Ranges and checkpoints travel in pieces of these sizes.
 	rangeBytes, partBytes int
+	// shareBytes is that part of the memory.
+	shareBytes int
 
 	// open, store, holdings and standing belong to the storing worker, and checkpointLog to the logging one.
 	open          func() (variant.Store, error)
@@ -138,7 +141,8 @@ func New(env node.Env, cell *node.Cell, open func() (variant.Store, error)) *Man
 	}
 	mgr.rangeBytes = cmp.Or(cell.RangeBytes, usualRangeBytes)
 	mgr.partBytes = mgr.rangeBytes / partsPerRange
-	mgr.holdings.limit = cell.MaxHoldings
+	mgr.shareBytes = int(cmp.Or(cell.MemoryBytes, math.MaxInt) / checkpointParts)
+	mgr.holdings.limit = int(cell.MemoryBytes / memoryPerHolding)
 	mgr.recover(cell.Imported)
 	return mgr
 }
@@ -418,7 +422,7 @@ func (mgr *Manager) uncache() {
 	for age := uint64(1); age <= cachedCheckpoints; age++ {
 		if old := mgr.held[mgr.applied-age]; old != nil {
 			bytes += old.size
-			if bytes > cachedBytes || age == cachedCheckpoints {
+			if bytes > mgr.shareBytes || age == cachedCheckpoints {
 				old.changes = nil
 			}
 		}

@@ -63,8 +63,8 @@ type Cell struct {
 	// MaxUntrimmed is how many checkpoints fill a log that cannot be trimmed, and 0 for
 	// the usual number. The simulator makes it small, since that takes hours to reach.
 	MaxUntrimmed uint64
-	// MaxHoldings is how many sessions, handles and leases an executor has memory for, or 0 for any number.
-	MaxHoldings int `json:"-"`
+	// MemoryBytes is what an executor may use, or 0 for any amount. Its process sets that.
+	MemoryBytes int64 `json:"-"`
 	// Imported says that the cell began from a backup, at ImportedCheckpoint.
 	Imported bool
 	// MayNeedMigration says that a release which does not name the rules of its seeds made that import.

@@ -17,9 +17,6 @@ import (
 	"ledgerline/internal/daemon/release"
 )
 
-// memoryPerHolding leaves sessions, handles and leases about a quarter of an executor's memory.
-const memoryPerHolding = 1 << 10
-
 // MainExecutor runs an executor around a variant, and never returns.
 func MainExecutor(open variant.Open) {
 	name := filepath.Base(os.Args[0])
@@ -41,7 +38,7 @@ func buildExecutor(kit *Kit) (node.Actor, error) {
 	store := &storeOpener{options: options, engine: kit.Open, stopWarming: func() {}}
 	// A warden leaves about as much for an executor's page cache as it gives the executor.
 	store.warming = osdisk.Warming{ShareBytes: options.MemoryBytes, Neighbours: neighbours}
-	kit.Config.Cell.MaxHoldings = int(options.MemoryBytes / memoryPerHolding)
+	kit.Config.Cell.MemoryBytes = options.MemoryBytes
 	return executor.New(kit.Env, &kit.Config.Cell, store.open)
 }
 

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -86,15 +87,19 @@ func (b *branch) take(changes record.Batch, s secret, growth float64, now time.T
 	return grown.buffer.memory() - old.buffer.memory()
 }
 
-// endsBefore reports whether the branch is known to have no key as high as the first of a batch, nor a low key that high.
-func (b *branch) endsBefore(changes record.Batch) bool {
-	first, _, _ := changes.Next()
+// beyond returns the end of a sorted batch that is known to be above all the branch's keys, and above its low key.
+func (b *branch) beyond(changes record.Batch) record.Batch {
 	c := b.contents.Load()
+	last := [][]byte{b.low}
 	for _, e := range c.layers() {
-		if e.lastKey == nil || bytes.Compare(e.lastKey, first.Key) >= 0 {
-			return false
+		if e.lastKey == nil {
+			return nil
 		}
+		last = append(last, e.lastKey)
 	}
-	position, _ := c.buffer.seek(0, first.Key)
-	return position == len(c.buffer.order) && !bytes.Equal(b.low, first.Key)
+	if count := len(c.buffer.order); count > 0 {
+		last = append(last, c.buffer.at(count-1).Key)
+	}
+	above := append(slices.Clone(slices.MaxFunc(last, bytes.Compare)), 0)
+	return changes[len(below(changes, above)):]
 }

@@ -12,6 +12,9 @@ const (
 	// can all fall into one branch, maxLoadedBytes. So it does while all are over their limit by one of overflowParts.
 	maxBufferBytes, maxLoadedBytes = 256 << 20, 16 << 20
 	overflowParts                  = 4
+	// It also waits while one has a part in copyParts of that limit, and at least fullBytes, with which it is due for a drain.
+	copyParts = 4
+	fullBytes = 2 * bulkBytes
 	// A plan that finds the buffers over their limit brings them under it by one of slackParts.
 	slackParts = 128
 	// A plan looks at about plannedBranches, but at each at least once in maxStride plans. That is
@@ -145,6 +148,8 @@ func (t *Tree) makeRoom(maxBranchBytes int) error {
 		largestBytes := t.plan()
 		t.startDrainers()
 		limit := t.bufferLimit()
+		// A buffer that grows during its drain is copied twice, and the drain keeps what it was before.
+		maxBranchBytes = min(maxBranchBytes, max(int(limit/copyParts), fullBytes))
 		overflowing := func() bool { return t.bufferedBytes > limit+limit/overflowParts }
 		if t.drainers == 0 || !overflowing() && largestBytes <= maxBranchBytes {
 			break
@@ -259,7 +264,7 @@ func (t *Tree) dismiss(b *branch) {
 func (t *Tree) install(d drain, pieces []piece) {
 	b := d.branch
 	current := b.contents.Load()
-	missed := current.buffer.appendSince(nil, len(d.merged.buffer.log))
+	missed := current.buffer.appendSince(newLog(len(current.buffer.log)-len(d.merged.buffer.log)), len(d.merged.buffer.log))
 	// A root may have counted on the spool for some of those, and no later one may lack them.
 	wereSpooled := b.spooled.logBytes > len(d.merged.buffer.log)
 	t.bufferedBytes -= current.buffer.memory()

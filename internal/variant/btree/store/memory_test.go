@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
 	"runtime"
 	"testing"
@@ -67,4 +68,26 @@ func TestTheSmallPiecesOfAResyncSeldomSampleTheBranches(t *testing.T) {
 	if tree.plans > pieces/10 {
 		t.Errorf("%d pieces took %d samples", pieces, tree.plans)
 	}
+}
+
+// Writers that run side by side make each batch begin a little before the end of the last.
+func TestAscendingBatchesThatOverlapDoNotPileUpBehindADrain(t *testing.T) {
+	const each, batches = 500, 8
+	options := roomyOptions(t)
+	disk := &stalledDisk{disk: &folder{dir: options.Dir, writer: options.Writer}, entered: make(chan struct{}), released: make(chan struct{})}
+	tree, _ := openTimed(t, options, disk)
+	disk.isArmed.Store(true)
+	for i := range batches {
+		check(t, tree.Apply(uint64(i+1), ascending(i*(each-10), each)))
+	}
+	for b := range tree.level.Load().all() {
+		if bytes := len(b.contents.Load().buffer.log); bytes > 2*each*4000 {
+			t.Errorf("one buffer has %d bytes", bytes)
+		}
+	}
+	close(disk.released)
+	if !bytes.Equal(everything(t, tree), ascending(0, batches*(each-10)+10)) {
+		t.Error("the records differ")
+	}
+	check(t, tree.Close())
 }

@@ -228,18 +228,23 @@ func (t *Tree) add(changes record.Batch, minGraftBytes int, after uint64) {
 	now := t.now()
 	growth := t.logGrowth()
 	for share := range t.level.Load().shares(changes) {
-		if len(share.changes) >= minGraftBytes && share.branch.endsBefore(share.changes) {
-			t.graft(share.branch, share.changes, after)
-		} else {
-			t.noteGrowth(share.branch, share.branch.take(share.changes, t.secret, growth, now))
+		own := share.changes
+		if len(own) >= minGraftBytes {
+			if beyond := share.branch.beyond(own); len(beyond) >= minGraftBytes {
+				t.graft(share.branch, beyond, after)
+				own = own[:len(own)-len(beyond)]
+			}
+		}
+		if len(own) > 0 {
+			t.noteGrowth(share.branch, share.branch.take(own, t.secret, growth, now))
 			t.noteUnsaved(share.branch, after)
 		}
 	}
 	t.refreshCaches(changes)
 }
 
-// graft gives records that lie beyond all those of a branch a new branch of their own. So the batches
-// of a resync are drained side by side, and none is copied from one buffer to the next meanwhile.
+// graft gives records that lie beyond all those of a branch a new branch of their own. So the batches of a resync,
+// or of ascending writes, are drained side by side, and none is copied from one buffer to the next meanwhile.
 func (t *Tree) graft(b *branch, records record.Batch, after uint64) {
 	first, _, _ := records.Next()
 	// The records may be a small part of a batch, all of which they would keep alive.
