@@ -14,8 +14,10 @@ import (
 const (
 	// cacheShards is so many that repacking one takes a fraction of a millisecond.
 	cacheShards = 1024
-	// maxCachedBytes keeps large values from pushing out hundreds of entries each.
-	maxCachedBytes = 8 << 10
+	// maxCachedBytes keeps large values from pushing out hundreds of entries each. In a small cache each
+	// would cost a repacking too, so one with more than usualBytes may take only one of shardParts.
+	maxCachedBytes, usualBytes = 8 << 10, 512
+	shardParts                 = 16
 )
 
 // A cache holds records, and the absence of records, by a keyed hash. It has no pointers for the
@@ -144,7 +146,7 @@ func (c *cache) putIf(condition func() bool, hash uint64, key, value []byte) {
 	}
 	s := c.lock(hash)
 	defer s.mu.Unlock()
-	if len(value) <= maxCachedBytes && condition() {
+	if len(value) <= min(maxCachedBytes, max(usualBytes, c.shardBytes/shardParts)) && condition() {
 		c.store(s, hash, key, value)
 	}
 }

@@ -121,6 +121,8 @@ func (p *packer) fit(r *row) *draft {
 	longer := p.appendNext(leaf.records, r)
 	if blocksFor(len(longer)) > leaf.blocks() {
 		p.fullBlocks += leaf.blocks()
+		// The draft keeps any room that the try took, or each large record would cost an allocation.
+		leaf.records = longer[:len(leaf.records)]
 		return nil
 	}
 	leaf.records = longer
