@@ -81,9 +81,7 @@ func (h *fixtures) expectOverwritesKept(second meta.TrashKind) {
 
 // The wardens are never restarted, an operator keeps the old command, and one machine comes back with the old programs.
 func TestWhatIsLeftOfTheLastReleaseAfterTheSwitchDoesNoHarm(t *testing.T) {
-	r := prepare(t)
-	r.installFirst(setup{release: release7})
-	r.boot(cell.Options{Dir: t.TempDir(), Programs: r.installed, Machines: 3, Settings: "standbys = 1\ngateways = 3"})
+	r := start(t, setup{machines: 3, release: release7, settings: "standbys = 1\ngateways = 3"})
 	h := r.fillFixtures(release7, r.Deployment())
 	h.rollTo(current)
 	r.switchToNewest()

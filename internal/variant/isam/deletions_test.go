@@ -13,7 +13,7 @@ import (
 	"ledgerline/meta"
 )
 
-func check(t *testing.T, err error) {
+func check(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)

@@ -32,7 +32,7 @@ type catalog struct {
 
 func (c *catalog) encode() []byte {
 	out := []byte(catalogFormat)
-	tiered := slices.ContainsFunc(c.sections, func(s section) bool { return s.tiers > 1 })
+	tiered := slices.ContainsFunc(c.sections, func(s *section) bool { return s.tiers > 1 })
 	if tiered {
 		out = []byte(tieredFormat)
 	}
@@ -95,7 +95,7 @@ func decodeCatalog(encoded []byte) (*catalog, error) {
 	c := &catalog{secret: secret(next()), nextArea: areaID(next())}
 	c.marks = marks{oldest: next(), newest: next()}
 	for len(rest) > 0 {
-		s := section{spilledBytes: int(next())}
+		s := &section{spilledBytes: int(next())}
 		lowBytes := next()
 		s.low = bytes.Clone(rest[:lowBytes])
 		rest = rest[lowBytes:]

@@ -88,7 +88,7 @@ func (c *Cursor) clearLanes() {
 }
 
 func (c *Cursor) enter(start []byte) {
-	s := &c.sections[0]
+	s := c.sections[0]
 	c.leader = nil
 	s.warmRange(start)
 	count := pendingLanes + s.tiers + 1

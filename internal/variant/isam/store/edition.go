@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"ledgerline/internal/variant/isam/warm"
 )
@@ -12,6 +13,30 @@ type edition struct {
 	sections layout
 	// owners has ownerOf each section's low.
 	owners []uint64
+	// These are sums over the sections, so that an Append need look only at those which it changes.
+	storedBytes, pendingBytes int
+}
+
+func editionOf(sections layout) *edition {
+	e := &edition{sections: sections, owners: make([]uint64, len(sections))}
+	for i, s := range sections {
+		e.owners[i] = ownerOf(s.low)
+		e.storedBytes += s.storedBytes()
+		e.pendingBytes += s.pending.memoryBytes()
+	}
+	return e
+}
+
+// successor returns a copy, in which sections may be replaced or inserted.
+func (e edition) successor() *edition {
+	e.sections = slices.Clone(e.sections)
+	return &e
+}
+
+// insert takes an empty section.
+func (e *edition) insert(at int, s *section) {
+	e.sections = slices.Insert(e.sections, at, s)
+	e.owners = slices.Insert(slices.Clip(e.owners), at, ownerOf(s.low))
 }
 
 // ownerOf squeezes a key's table and first number into one word, which is never the highest. It never reverses the order of two keys.
@@ -36,12 +61,3 @@ func (e *edition) from(key []byte) layout {
 }
 
 func (t *Tables) layout() layout { return t.edition.Load().sections }
-
-// publish is called with mu held, or before anybody else has the tables.
-func (t *Tables) publish(sections layout) {
-	owners := make([]uint64, len(sections))
-	for i := range sections {
-		owners[i] = ownerOf(sections[i].low)
-	}
-	t.edition.Store(&edition{sections, owners})
-}

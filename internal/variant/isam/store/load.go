@@ -46,7 +46,7 @@ func (t *Tables) loadAreas(sections layout) error {
 	for i := range all {
 		all[i] = loader{Tables: t, pages: sweep{file: t.file}}
 	}
-	return shareOut(loaders, len(sections), func(l, i int) error { return all[l].load(&sections[i]) })
+	return shareOut(loaders, len(sections), func(l, i int) error { return all[l].load(sections[i]) })
 }
 
 // loader holds the buffers for loading one section at a time.

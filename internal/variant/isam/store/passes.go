@@ -50,16 +50,16 @@ func (t *Tables) alone(write func() error) {
 	}
 }
 
-func (t *Tables) snapshot() (layout, moment) {
+func (t *Tables) snapshot() (*edition, moment) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.layout(), t.now()
+	return t.edition.Load(), t.now()
 }
 
 // rewriteSome makes one pass of the rewrites that memory or deletions call for.
 func (t *Tables) rewriteSome() error {
-	sections, now := t.snapshot()
-	rewrites := t.chooseRewrites(sections, now)
+	e, now := t.snapshot()
+	rewrites := t.chooseRewrites(e, now)
 	if len(rewrites) == 0 {
 		return nil
 	}
@@ -69,10 +69,10 @@ func (t *Tables) rewriteSome() error {
 
 // rewriteCheap rewrites the sections whose pending rows outweigh what would be carried along. Nothing is appended meanwhile.
 func (t *Tables) rewriteCheap() error {
-	sections, now := t.snapshot()
+	e, now := t.snapshot()
 	var cheap []rewrite
-	for i := range sections {
-		r := t.planRewrite(&sections[i])
+	for _, s := range e.sections {
+		r := t.planRewrite(s)
 		if len(r.old.pending.log) > 0 && r.carriedBytes() <= r.old.pending.rowBytes() {
 			cheap = append(cheap, r)
 		}
@@ -88,8 +88,8 @@ func (t *Tables) rewriteCheap() error {
 
 // takeTurn saves the sections that are due, and moves the marks.
 func (t *Tables) takeTurn() error {
-	sections, now := t.snapshot()
-	due := t.due(sections, now)
+	e, now := t.snapshot()
+	due := t.due(e.sections, now)
 	if len(due) > 0 {
 		err := t.save(due[len(due)-1].unsavedSince, len(due))
 		if err != nil {
@@ -107,8 +107,8 @@ func (t *Tables) takeTurn() error {
 // Each pass takes them as they are by then, and gives way to the rewrites that keep Append from waiting.
 func (t *Tables) save(through moment, most int) error {
 	for {
-		sections, now := t.snapshot()
-		unsaved := slices.DeleteFunc(sections.unsaved(), func(s *section) bool { return s.unsavedSince.compare(through) > 0 })
+		e, now := t.snapshot()
+		unsaved := slices.DeleteFunc(e.sections.unsaved(), func(s *section) bool { return s.unsavedSince.compare(through) > 0 })
 		p, taken := t.saving(unsaved[:min(most, len(unsaved))], now)
 		if taken == 0 {
 			return nil
@@ -135,7 +135,7 @@ func (t *Tables) carryOut(p pass) error {
 	if err != nil {
 		return err
 	}
-	sections := t.install(p)
+	e := t.install(p)
 	for _, r := range p.rewrites {
 		replaced = append(replaced, r.replaced()...)
 	}
@@ -145,18 +145,18 @@ func (t *Tables) carryOut(p pass) error {
 		u.replaced = append(u.replaced, a.extents...)
 		u.replacedBytes += a.bytes()
 	}
-	if u.replacedBytes >= t.passBytes(sections) {
+	if u.replacedBytes >= t.passBytes(e) {
 		return t.commit()
 	}
 	return nil
 }
 
-func (t *Tables) install(p pass) layout {
+func (t *Tables) install(p pass) *edition {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	// Copies come first, since a rewrite that leaves no section hands its late rows to a neighbour.
 	next := t.withRewrites(withCopies(t.layout(), p), p)
-	t.publish(next)
+	t.edition.Store(next)
 	t.press()
 	t.room.Broadcast()
 	return next
@@ -164,19 +164,19 @@ func (t *Tables) install(p pass) layout {
 
 // commit makes the published layout durable, and gives up the areas that it no longer has.
 func (t *Tables) commit() error {
-	sections, now := t.snapshot()
+	e, now := t.snapshot()
 	oldest := now
-	unsaved := sections.unsaved()
+	unsaved := e.sections.unsaved()
 	if len(unsaved) > 0 {
 		oldest = unsaved[0].unsavedSince
 	}
-	c := catalog{secret: t.secret, nextArea: areaID(t.nextArea.Load()), sections: sections}
+	c := catalog{secret: t.secret, nextArea: areaID(t.nextArea.Load()), sections: e.sections}
 	c.marks = marks{oldest.checkpoint, max(t.durable.newest, now.checkpoint)}
 	err := t.writeCatalog(&c)
 	if err != nil {
 		return err
 	}
-	t.file.space.retire(unusedExtents(t.uncommitted.replaced, sections))
+	t.file.space.retire(unusedExtents(t.uncommitted.replaced, e.sections))
 	t.uncommitted = uncommitted{since: now.elapsed}
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -205,8 +205,8 @@ func unusedExtents(replaced []extent, sections layout) []extent {
 	for _, e := range replaced {
 		unused[e] = true
 	}
-	for i := range sections {
-		for _, a := range sections[i].copies {
+	for _, s := range sections {
+		for _, a := range s.copies {
 			for _, e := range a.extents {
 				delete(unused, e)
 			}

@@ -77,7 +77,7 @@ func (q *Query) End() {
 	*q = Query{pages: q.pages, wanted: q.wanted[:0], reads: q.reads, copies: q.copies[:0], slabs: q.slabs[:0]}
 }
 
-func (q *Query) sectionOf(key []byte) *section { return &q.edition.from(key)[0] }
+func (q *Query) sectionOf(key []byte) *section { return q.edition.from(key)[0] }
 
 // Get returns a row's value, or nil if there is none.
 func (q *Query) Get(key []byte) []byte {

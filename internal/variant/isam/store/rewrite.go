@@ -17,7 +17,7 @@ type rewrite struct {
 	reorganise bool
 	// kept counts the oldest overflows, which stay as they are.
 	kept       int
-	successors []section
+	successors layout
 }
 
 // isLittered holds for a section that is mostly deleted too, unless it is its table's first, so that no scan has to cross many of those.
@@ -90,9 +90,9 @@ func (r *rewrite) replaced() []*area { return new(r.source()).areas() }
 func (r *rewrite) carriedBytes() int { return new(r.source()).storedBytes() }
 
 // withRewrites puts the successors in place of the sections that a pass has rewritten, with the rows that have come meanwhile.
-func (t *Tables) withRewrites(current layout, p pass) (next layout) {
+func (t *Tables) withRewrites(current layout, p pass) *edition {
 	slices.SortFunc(p.rewrites, func(a, b rewrite) int { return bytes.Compare(a.old.low, b.old.low) })
-	next = make(layout, 0, len(current)+len(p.rewrites))
+	next := make(layout, 0, len(current)+len(p.rewrites))
 	copied := 0
 	for _, r := range p.rewrites {
 		index := current.find(r.old.low)
@@ -101,11 +101,12 @@ func (t *Tables) withRewrites(current layout, p pass) (next layout) {
 		copied = index + 1
 	}
 	next = append(next, current[copied:]...)
+	e := editionOf(next)
 	for _, r := range p.rewrites {
 		late := current[current.find(r.old.low)].pending.after(&r.old.pending)
-		next = t.add(next, late, p.begun)
+		t.add(e, late, p.begun)
 	}
-	return next
+	return e
 }
 
 // writer holds the buffers of one rewrite at a time.
@@ -121,7 +122,7 @@ func (w *writer) rewrite(t *Tables, r *rewrite) error {
 	w.pages.file = t.file
 	w.builder.reset(t, &r.old)
 	rows := Cursor{withDeletions: !r.reorganise}
-	rows.open(&w.pages, layout{r.source()}, r.old.low, nil, math.MaxInt32)
+	rows.open(&w.pages, layout{new(r.source())}, r.old.low, nil, math.MaxInt32)
 	areas, err := w.writeAreas(t, r, &rows)
 	if err != nil {
 		return err
@@ -130,15 +131,15 @@ func (w *writer) rewrite(t *Tables, r *rewrite) error {
 		spilled := section{low: r.old.low, primary: r.old.primary, tiers: r.kept, spilledBytes: r.old.spilledBytes + areas[0].bytes()}
 		copy(spilled.overflows[:], r.old.overflows[:r.kept])
 		spilled.pile(areas[0])
-		r.successors = []section{spilled}
+		r.successors = layout{&spilled}
 		return nil
 	}
 	for _, a := range areas {
-		r.successors = append(r.successors, section{low: slices.Clone(a.fence(0)), primary: a})
+		r.successors = append(r.successors, &section{low: slices.Clone(a.fence(0)), primary: a})
 	}
 	// An empty section leaves its keys to the one before, unless it is its table's first.
 	if len(areas) == 0 && len(r.old.low) <= 1 {
-		r.successors = []section{{}}
+		r.successors = layout{{}}
 	}
 	if len(r.successors) > 0 {
 		r.successors[0].low = r.old.low

@@ -16,16 +16,16 @@ func TestPassIsAskedForExactlyWhenItHasWork(t *testing.T) {
 	} {
 		t.Run(reason, func(t *testing.T) {
 			tables := &Tables{schema: testSchema, memoryBytes: 2 << 20, sectionBytes: 32 << 10}
-			sections := newLayout()
+			e := editionOf(newLayout())
 			for n, hasWork := 0, false; !hasWork; n++ {
 				if n > mostDeletions {
 					t.Fatal("no pass ever had work")
 				}
 				var batch record.Batch
 				change(&batch, n)
-				sections = tables.add(sections, batch, moment{})
-				hasWork = len(tables.chooseRewrites(sections, moment{})) > 0
-				if tables.needsPass(sections) != hasWork {
+				needsPass := tables.add(e, batch, moment{})
+				hasWork = len(tables.chooseRewrites(e, moment{})) > 0
+				if needsPass != hasWork {
 					t.Fatalf("after %d changes a pass has work: %v, but needsPass says otherwise", n+1, hasWork)
 				}
 			}

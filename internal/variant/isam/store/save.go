@@ -62,7 +62,9 @@ func (t *Tables) writeCopies(sections []section) (replaced []*area, err error) {
 func withCopies(current layout, p pass) layout {
 	next := slices.Clone(current)
 	for _, old := range p.saves {
-		s := &next[next.find(old.low)]
+		i := next.find(old.low)
+		s := new(*next[i])
+		next[i] = s
 		s.copies = old.copies
 		s.pending.savedBytes = s.pending.bytesIn(&old.pending)
 		s.unsavedSince = p.begun

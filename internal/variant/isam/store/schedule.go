@@ -48,19 +48,19 @@ type pass struct {
 }
 
 // mostPendingBytes is the memory for pending rows. Outlines, which take about a fortieth of what is stored, come out of the same share.
-func (t *Tables) mostPendingBytes(sections layout) int {
-	return max(t.memoryBytes*3/10-sections.storedBytes()/40, t.memoryBytes/6)
+func (t *Tables) mostPendingBytes(e *edition) int {
+	return max(t.memoryBytes*3/10-e.storedBytes/40, t.memoryBytes/6)
 }
 
 // excessBytes is positive when memory for pending rows is short. Append goes on without waiting until it passes spareBytes.
-func (t *Tables) excessBytes(sections layout) (excessBytes, spareBytes int) {
-	most := t.mostPendingBytes(sections)
+func (t *Tables) excessBytes(e *edition) (excessBytes, spareBytes int) {
+	most := t.mostPendingBytes(e)
 	spareBytes = most / 5
-	return sections.pendingBytes() - (most - spareBytes), spareBytes
+	return e.pendingBytes - (most - spareBytes), spareBytes
 }
 
-func (t *Tables) isFull(sections layout) bool {
-	excessBytes, spareBytes := t.excessBytes(sections)
+func (t *Tables) isFull(e *edition) bool {
+	excessBytes, spareBytes := t.excessBytes(e)
 	return excessBytes > spareBytes
 }
 
@@ -70,20 +70,9 @@ func (t *Tables) isUrgent(s *section) bool {
 	return s.pending.rowBytes() >= mostBytes || among(t.schema.Ranged, s) && s.isLittered()
 }
 
-// needsPass reports whether chooseRewrites would find anything. Asking costs less than waking the writer.
-func (t *Tables) needsPass(sections layout) bool {
-	for i := range sections {
-		if t.isUrgent(&sections[i]) {
-			return true
-		}
-	}
-	excessBytes, _ := t.excessBytes(sections)
-	return excessBytes > 0
-}
-
 // passBytes bounds what is on the disk twice, because the catalog still has what was replaced.
-func (t *Tables) passBytes(sections layout) int {
-	return max(8*t.sectionBytes, sections.storedBytes()/200)
+func (t *Tables) passBytes(e *edition) int {
+	return max(8*t.sectionBytes, e.storedBytes/200)
 }
 
 // ripeness says how much it gains to rewrite a section now. For a given memory, the fewest bytes are written
@@ -98,16 +87,15 @@ func (t *Tables) ripeness(s *section, now moment) float64 {
 }
 
 // chooseRewrites takes the sections that cannot wait, and then the ripest while memory is short.
-func (t *Tables) chooseRewrites(sections layout, now moment) (chosen []rewrite) {
+func (t *Tables) chooseRewrites(e *edition, now moment) (chosen []rewrite) {
 	type candidate struct {
 		*section
 		ripeness float64
 	}
 	const cannotWait = 1e30
-	excessBytes, _ := t.excessBytes(sections)
+	excessBytes, _ := t.excessBytes(e)
 	var candidates []candidate
-	for i := range sections {
-		s := &sections[i]
+	for _, s := range e.sections {
 		switch {
 		case t.isUrgent(s):
 			candidates = append(candidates, candidate{s, cannotWait})
@@ -132,9 +120,9 @@ func (t *Tables) chooseRewrites(sections layout, now moment) (chosen []rewrite) 
 
 // unsaved returns the sections that have unsaved rows, beginning with the one that has had them longest.
 func (l layout) unsaved() (sections []*section) {
-	for i := range l {
-		if l[i].pending.unsavedBytes() > 0 {
-			sections = append(sections, &l[i])
+	for _, s := range l {
+		if s.pending.unsavedBytes() > 0 {
+			sections = append(sections, s)
 		}
 	}
 	slices.SortStableFunc(sections, func(a, b *section) int { return a.unsavedSince.compare(b.unsavedSince) })
@@ -193,8 +181,7 @@ func (t *Tables) press() {
 		t.device.Press(1)
 		return
 	}
-	sections := t.layout()
-	excessBytes, spareBytes := t.excessBytes(sections)
+	excessBytes, spareBytes := t.excessBytes(t.edition.Load())
 	late := t.now().since(t.durableAt) - replayTime - commitEvery
 	if t.durableAt.checkpoint == t.applied {
 		late = 0

@@ -147,9 +147,10 @@ func TestFastChangesAreSavedSooner(t *testing.T) {
 	tables := &Tables{schema: testSchema, sectionBytes: 32 << 10}
 	var batch record.Batch
 	batch.Put([]byte("e1"), []byte("precious"))
-	sections := tables.add(newLayout(), batch, moment{})
+	e := editionOf(newLayout())
+	tables.add(e, batch, moment{})
 	for appendedBytes, want := range map[int64]int{replayBytes / 2: 0, replayBytes: 1} {
-		due := tables.due(sections, moment{elapsed: time.Second, appendedBytes: appendedBytes})
+		due := tables.due(e.sections, moment{elapsed: time.Second, appendedBytes: appendedBytes})
 		if len(due) != want {
 			t.Errorf("%d sections are due after %d bytes", len(due), appendedBytes)
 		}
@@ -160,7 +161,7 @@ func TestAStalledDeviceHoldsUpNothingUntilMemoryIsFull(t *testing.T) {
 	inBubble(t, testMemoryBytes, func(r *timedRig) {
 		resume := sync.OnceFunc(r.device.stall())
 		defer resume()
-		for !r.isFull(r.layout()) {
+		for !r.isFull(r.edition.Load()) {
 			if r.device.pressure.Load() == 1.0 {
 				t.Fatal("the store presses its hardest while it has room")
 			}
@@ -246,11 +247,12 @@ func TestSeveralOverflowsSpareWrites(t *testing.T) {
 
 // rewriteAll does what short memory would.
 func (r *timedRig) rewriteAll() error {
-	sections, now := r.snapshot()
+	e, now := r.snapshot()
+	sections := e.sections
 	p := pass{begun: now}
 	for i := range sections {
 		if len(sections[i].pending.log) > 0 {
-			p.rewrites = append(p.rewrites, r.planRewrite(&sections[i]))
+			p.rewrites = append(p.rewrites, r.planRewrite(sections[i]))
 		}
 	}
 	return r.carryOut(p)

@@ -64,13 +64,14 @@ func (s *section) overflowSize(from int) (bytes, rows int) {
 }
 
 // layout is every section, in key order. The first has an empty low, and each table has a
-// section whose low is its letter. A layout never changes once it is published.
-type layout []section
+// section whose low is its letter. Neither a layout nor its sections change once it is published,
+// so the next one shares all the sections that stay as they are.
+type layout []*section
 
 func newLayout() layout {
 	sections := layout{{}}
 	for table := byte('a'); table <= 'z'; table++ {
-		sections = append(sections, section{low: []byte{table}})
+		sections = append(sections, &section{low: []byte{table}})
 	}
 	return sections
 }
@@ -79,25 +80,31 @@ func (l layout) find(key []byte) int {
 	return sort.Search(len(l), func(i int) bool { return bytes.Compare(l[i].low, key) > 0 }) - 1
 }
 
-// add puts a sorted batch, which came no earlier than a moment, into a layout that is not yet published.
-func (t *Tables) add(l layout, changes record.Batch, came moment) layout {
+// add puts a sorted batch, which came no earlier than a moment, into an edition that is not yet published.
+// It reports whether that has given chooseRewrites anything to find. Asking costs less than waking the writer.
+func (t *Tables) add(e *edition, changes record.Batch, came moment) (needsPass bool) {
 	for len(changes) > 0 {
 		first, _, _ := changes.Next()
-		i := l.find(first.Key)
+		i := e.sections.find(first.Key)
 		length := len(changes)
-		if i+1 < len(l) {
-			length = bytesBelow(changes, l[i+1].low)
+		if i+1 < len(e.sections) {
+			length = bytesBelow(changes, e.sections[i+1].low)
 		}
 		// A load in key order would otherwise go through one section, and be written by one writer, twice.
-		if length >= t.sectionBytes/2 && l[i].endsBefore(first.Key) {
+		if length >= t.sectionBytes/2 && e.sections[i].endsBefore(first.Key) {
 			i++
-			l = slices.Insert(l, i, section{low: slices.Clone(first.Key)})
+			e.insert(i, &section{low: slices.Clone(first.Key)})
 		}
-		l[i].expect(came)
-		t.addTo(&l[i], changes[:length])
+		s := new(*e.sections[i])
+		s.expect(came)
+		t.addTo(s, changes[:length])
+		e.pendingBytes += s.pending.memoryBytes() - e.sections[i].pending.memoryBytes()
+		e.sections[i] = s
+		needsPass = needsPass || t.isUrgent(s)
 		changes = changes[length:]
 	}
-	return l
+	excessBytes, _ := t.excessBytes(e)
+	return needsPass || excessBytes > 0
 }
 
 // expect notes the age of rows that are about to be added.
@@ -142,18 +149,4 @@ func bytesBelow(changes record.Batch, end []byte) int {
 func (s *section) storedBytes() int {
 	overflowBytes, _ := s.overflowSize(0)
 	return s.primary.bytes() + overflowBytes
-}
-
-func (l layout) storedBytes() (total int) {
-	for i := range l {
-		total += l[i].storedBytes()
-	}
-	return total
-}
-
-func (l layout) pendingBytes() (total int) {
-	for i := range l {
-		total += l[i].pending.memoryBytes()
-	}
-	return total
 }

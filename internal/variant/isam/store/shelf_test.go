@@ -71,8 +71,8 @@ func TestBusyPagesAreKeptUntilTheirRowsAreRewritten(t *testing.T) {
 		// No pass of the store's own may come between these two.
 		tables.alone(func() error {
 			check(t, tables.Append(uint64(version+1), rowsOf(version+1)))
-			sections, now := tables.snapshot()
-			section := &sections[sections.find([]byte("e"))]
+			e, now := tables.snapshot()
+			section := e.sections[e.sections.find([]byte("e"))]
 			return tables.carryOut(pass{begun: now, rewrites: []rewrite{tables.planRewrite(section)}})
 		})
 	}

@@ -159,11 +159,11 @@ func openIn(f folder, options variant.Options, schema Schema) (*Tables, error) {
 	t.room = sync.NewCond(&t.mu)
 	t.slabs.New = func() any { return new(options.Reader.Buffer(slabBlocks)) }
 	t.nextArea.Store(uint64(c.nextArea))
-	t.publish(c.sections)
 	err = t.recover(c)
 	if err != nil {
 		return nil, errors.Join(err, t.file.close())
 	}
+	t.edition.Store(editionOf(c.sections))
 	t.running.Go(t.writeUntilStopped)
 	wake(t.toRewrite)
 	return t, nil
@@ -207,14 +207,15 @@ func (t *Tables) Append(checkpoint uint64, changes record.Batch) error {
 	t.fail(t.checkFiles())
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for t.failure == nil && t.isFull(t.layout()) {
+	for t.failure == nil && t.isFull(t.edition.Load()) {
 		t.room.Wait()
 	}
 	if len(changes) > 0 {
-		next := t.add(slices.Clone(t.layout()), changes, t.now())
+		next := t.edition.Load().successor()
+		needsPass := t.add(next, changes, t.now())
 		t.appendedBytes += int64(len(changes))
-		t.publish(next)
-		if t.needsPass(next) {
+		t.edition.Store(next)
+		if needsPass {
 			wake(t.toRewrite)
 		}
 	}

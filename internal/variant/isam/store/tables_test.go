@@ -27,7 +27,7 @@ var testSchema = Schema{
 	Packed: "de", Columns: []Column{{Numbers: 2}, {Numbers: 1, Near: true}, {Numbers: 3}},
 }
 
-func check(t *testing.T, err error) {
+func check(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
