@@ -29,6 +29,11 @@ The monitors no longer follow the flags of the migration to rules 6. Release 0.7
 Its gateways need `View.binds_terms`, and its executors `Process.log_format`. This release sends both, and reads neither.
 A recovered log still begins with an empty entry.
 
+### Wardens of 0.6.0
+
+0.7.0 let them run on, and asked that they be restarted before this release is installed. Tried once on three machines without that: they restarted the monitors and gateways, lost their links to those, and left one standby down.
+The cell served throughout, lost nothing, and was healthy once the first warden had been restarted. No stamp can keep them out, since they write the same version of a node's configuration as those of 0.7.0.
+
 ### Clients of 0.6.0
 
 They speak as those of 0.7.0 do, so no gateway can refuse them without refusing those too. They are unsupported, and the upgrade's steps say so.

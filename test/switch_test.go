@@ -105,7 +105,7 @@ func (r *rig) expectOnlyGatewaysAreServers() {
 	r.Helper()
 	r.step(r.Deployment(), "rotate")
 	for _, n := range r.awaitWhole().Nodes {
-		keys, err := pki.ReadCredentials(filepath.Join(r.Folder(n.Machine), "data", "keys", r.config.Cells[0].Name, n.ID+".pem"))
+		keys, err := pki.ReadCredentials(filepath.Join(r.Folder(n.Machine), "keys", r.config.Cells[0].Name, n.ID+".pem"))
 		r.must(err)
 		if isServer := pki.IsForServer(keys.Certificate); isServer != (n.Kind == "gateway") {
 			r.Errorf("the certificate of %s is valid for a server: %v", n.ID, isServer)
@@ -116,6 +116,7 @@ func (r *rig) expectOnlyGatewaysAreServers() {
 // expectOldGatewayUnserved boots a machine with the last release's programs. Its gateway would call a request of the new rules invalid.
 func (r *rig) expectOldGatewayUnserved(machine string) {
 	r.Helper()
+	before := r.awaitWhole()
 	r.install(release7)
 	r.inject(cell.OnMachine(cell.Kill, machine))
 	r.await("the old gateway to be named", func(cell.Status) bool {
@@ -130,7 +131,7 @@ func (r *rig) expectOldGatewayUnserved(machine string) {
 		r.must(err)
 	}
 	r.install(current)
-	r.awaitWhole()
+	r.awaitBooted(machine, before)
 }
 
 func TestACellOfRules5ComesForwardByWayOfTheLastRelease(t *testing.T) {
@@ -217,13 +218,25 @@ func TestACellOfRules7ComesForwardByWayOfTheLastRelease(t *testing.T) {
 
 	// Each warden restarts. The other machines' monitors say meanwhile that they have been brought forward, by which they mean rules 7.
 	for _, machine := range r.Machines() {
+		before := r.awaitWhole()
 		off := r.inject(cell.OnMachine(cell.Kill, machine).Lasting(untilHealed))
 		if machine == "a" {
 			r.expectWardenRefuses(filepath.Join(r.Deployment(), "machines", machine), r.Folder(machine), stepFromRules7)
 		}
 		r.heal(off)
-		r.awaitWhole()
+		r.awaitBooted(machine, before)
 	}
+
+	// This release is installed too early, and no node is restarted with it.
+	before := r.awaitWhole()
+	r.install(current)
+	after := r.await("every node to need another release", func(s cell.Status) bool { return len(unfit(s)) == len(s.Nodes) })
+	for _, n := range before.Nodes {
+		if after.Node(n.ID).PID != n.PID {
+			t.Errorf("%s was restarted", n.ID)
+		}
+	}
+	r.install(release7)
 
 	r.switchUpTo(meta.Rules8, h.old)
 	r.awaitCheckpoints(untilTrimmed)
@@ -239,6 +252,13 @@ func TestACellOfRules7ComesForwardByWayOfTheLastRelease(t *testing.T) {
 	h.save("fourth")
 	h.expectOverwritesKept(meta.Overwritten)
 	h.expectNewBackupWhole()
+}
+
+// awaitBooted passes over a status from before the machine went down.
+func (r *rig) awaitBooted(machine string, before cell.Status) {
+	r.Helper()
+	isOld := func(n cell.Node) bool { return n.Machine == machine && (n.PID == 0 || n.PID == before.Node(n.ID).PID) }
+	r.await("the nodes of "+machine+" to be back", func(s cell.Status) bool { return s.Whole() && !slices.ContainsFunc(s.Nodes, isOld) })
 }
 
 func (r *rig) expectWardenRefuses(machine, data, step string) {
