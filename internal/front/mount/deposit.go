@@ -46,7 +46,7 @@ func (fs *filesystem) mayBeInVault(n *node) bool {
 	if known := n.vaulted.Load(); known != nil {
 		return *known
 	}
-	reply, err := fs.usageOf(n, 0)
+	reply, err := fs.reach(n, n.placeFor(anyThread), meta.Request{Op: meta.OpUsage}, fs.cell.do)
 	if err != nil {
 		return true
 	}
@@ -100,16 +100,6 @@ func (fs *filesystem) checkOwnDeposit(h *handle) error {
 		return nil
 	}
 	return fs.reportLoss(n, contents.ErrConflict)
-}
-
-// isPart asks the cell.
-func (fs *filesystem) isPart(n *node) (bool, error) {
-	reply, err := fs.usageOf(n, 0)
-	return err == nil && reply.More, err
-}
-
-func (fs *filesystem) usageOf(n *node, flags meta.Flags) (*meta.Reply, error) {
-	return fs.reach(n, n.placeFor(anyThread), meta.Request{Op: meta.OpUsage, Flags: flags}, fs.cell.do)
 }
 
 // closeInCell closes the cell's handle, once the file has been detached.

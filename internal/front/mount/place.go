@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -122,13 +121,6 @@ type sender func(*meta.Request) (*meta.Reply, error)
 // senderIn is for requests that change no file.
 func (c *cell) senderIn(session *client.Session) sender {
 	return func(request *meta.Request) (*meta.Reply, error) { return session.Do(c.leases.context(), request) }
-}
-
-// senderOf is for requests whose answers no holder of a lock sees.
-func senderOf(session *client.Session) sender {
-	return func(request *meta.Request) (*meta.Reply, error) {
-		return session.Do(client.PassingRoot(context.Background()), request)
-	}
 }
 
 // reach sends a request whose subject is a node, to which the caller came by p. If that

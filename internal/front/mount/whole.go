@@ -214,5 +214,3 @@ func (fs *filesystem) tell(h *handle, v verdict, send func(meta.Attr) error) err
 
 // hasLapsed reports whether a session has ended with the handle since savedIn was set.
 func (h *handle) hasLapsed() bool { return h.id != h.progress.savedIn || isClosed(h.lost) }
-
-func (h *handle) mayHaveLapsed() bool { return h.hasLapsed() || h.mayBeLost() }
