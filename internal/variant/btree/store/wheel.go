@@ -1,6 +1,9 @@
 package store
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // The wheel spreads the saving of changes evenly over time. Each branch has a slot, at random. One that changes waits
 // there until the hand comes by, so what is overwritten within a lap never reaches the disk.
@@ -31,8 +34,21 @@ func newWheel(phase float64) wheel {
 func (w *wheel) add(b *branch) {
 	if !b.isOnWheel {
 		b.isOnWheel = true
+		b.place = len(w.slots[b.slot])
 		w.slots[b.slot] = append(w.slots[b.slot], b)
 	}
+}
+
+func (w *wheel) remove(b *branch) {
+	if !b.isOnWheel {
+		return
+	}
+	b.isOnWheel = false
+	slot := w.slots[b.slot]
+	last := len(slot) - 1
+	slot[b.place] = slot[last]
+	slot[b.place].place = b.place
+	w.slots[b.slot] = slices.Delete(slot, last, last+1)
 }
 
 // noteUnsaved is told that a branch has taken changes that came after a checkpoint.
@@ -65,8 +81,7 @@ func (t *Tree) turnWheel(changedBytes int) {
 			b.isOnWheel = false
 			t.settle(b)
 		}
-		// In the flat format a commit spools every change, so it is made only once a lap.
-		if w.passed%wheelSlots == 0 || w.passed%commitSlots == 0 && t.isLayered.Load() {
+		if w.passed%commitSlots == 0 {
 			t.wantsCommit = true
 		}
 	}
@@ -86,14 +101,14 @@ func (t *Tree) tick() {
 	t.wheel.timer.Reset(lapTime / wheelSlots)
 }
 
-// settle chooses how a branch's changes are saved, now that its turn has come. In the flat format the next commit spools the rest.
+// settle chooses how a branch's changes are saved, now that its turn has come.
 func (t *Tree) settle(b *branch) {
 	switch {
 	case b.draining || b.isDue:
 		// The drain saves what it finds, and puts the branch back on the wheel for the rest.
 	case t.isWorthDraining(b):
 		t.makeDue(b)
-	case t.isLayered.Load():
+	default:
 		t.makeSpooled(b)
 	}
 }

@@ -47,8 +47,7 @@ func (t *table) find(key string) slot { return t.index.Load().find(key) }
 // Store is a durable ordered set of records, whose keys begin with a byte below 0xff.
 // Its methods are called one at a time, and its readers work at any time.
 //
-// Apply writes nothing, and holds no lock that is held while the disk is written. A store is eager until it is told of the switch
-// to rules 8: it journals every checkpoint whole, as release 0.6.0 needs. From then on it is lazy, and leaves that to passes.
+// Apply writes nothing, and holds no lock that is held while the disk is written.
 type Store struct {
 	disk      Disk
 	filterKey keyed.Key
@@ -64,6 +63,9 @@ type Store struct {
 	applies     uint64
 	appliedAt   time.Time
 	hasCaughtUp bool
+	// outsized has a key of each page whose delta the last Apply left above maxPageDeltaBytes. The next waits until they are rewritten.
+	outsized          []string
+	maxPageDeltaBytes int
 
 	// logMu is held through one step of writing, and guards the fields below. It is taken before mu.
 	logMu    sync.Mutex
@@ -76,9 +78,7 @@ type Store struct {
 
 	lastFile atomic.Uint32
 	marks    atomic.Pointer[marks]
-	// switched says that the store may become lazy.
-	switched atomic.Bool
-	// deltaBytes is the memory that all deltas and the queue hold. Apply waits while it is above maxDeltaBytes.
+	// deltaBytes is the memory that all deltas hold. Apply waits while it is above maxDeltaBytes.
 	deltaBytes                     atomic.Int64
 	maxDeltaBytes, maxJournalBytes int64
 
@@ -95,9 +95,6 @@ type Store struct {
 	periodBytes int64
 	// lastFullness is what tend last found.
 	lastFullness float64
-	// queued are the checkpoints that the journal lacks, unless the store is lazy.
-	queued []record.Batch
-	lazy   bool
 	// bloated has a key of each page that should be rewritten at once.
 	bloated []string
 
@@ -116,9 +113,6 @@ func (s *Store) Marks() (oldest, newest uint64) {
 	m := s.marks.Load()
 	return m.oldest, m.newest
 }
-
-// Switch lets the store write what release 0.6.0 cannot open.
-func (s *Store) Switch() { s.switched.Store(true) }
 
 // Apply moves the store to a checkpoint. Every few times it checks that the files are still whole, and after any failure, which their loss may have caused.
 func (s *Store) Apply(checkpoint uint64, changes record.Batch) error {
@@ -143,10 +137,6 @@ func (s *Store) apply(checkpoint uint64, changes record.Batch) error {
 	if s.failure != nil {
 		return s.failure
 	}
-	if !s.lazy && len(changes) > 0 {
-		s.queued = append(s.queued, changes)
-		s.deltaBytes.Add(int64(len(changes)))
-	}
 	s.hold(changes, s.coresForApply())
 	s.appliedAt = time.Now()
 	s.applied = max(s.applied, checkpoint)
@@ -166,12 +156,20 @@ func (s *Store) coresForApply() int {
 	return workers()
 }
 
+func (s *Store) hasRoom() bool {
+	return s.deltaBytes.Load() <= s.maxDeltaBytes && !slices.ContainsFunc(s.outsized, s.isOutsized)
+}
+
+func (s *Store) isOutsized(key string) bool {
+	return s.tables[key[0]].find(key).delta().size() > s.maxPageDeltaBytes
+}
+
 func (s *Store) waitForRoom() {
-	if s.deltaBytes.Load() <= s.maxDeltaBytes {
+	if s.hasRoom() {
 		return
 	}
 	defer s.await()()
-	for s.deltaBytes.Load() > s.maxDeltaBytes {
+	for !s.hasRoom() {
 		signal(s.workWanted)
 		select {
 		case <-s.drained:
@@ -253,8 +251,10 @@ func (s *Store) withLog(work func() error) error {
 	defer s.logMu.Unlock()
 	err := s.failed()
 	if err == nil {
-		s.log.noteJournal()
 		err = work()
+	}
+	if cap(s.gathered) > stepBytes {
+		s.gathered = nil
 	}
 	if err != nil {
 		return s.fail(err)
@@ -295,7 +295,9 @@ func (s *Store) hold(changes record.Batch, cores int) {
 		s.builder.addedBytes += b.addedBytes
 		s.builder.heldBytes += b.heldBytes
 	}
-	s.bloated = append(s.bloated, slices.Concat(bloated...)...)
+	keys := slices.Concat(bloated...)
+	s.bloated = append(s.bloated, keys...)
+	s.outsized = slices.DeleteFunc(keys, func(key string) bool { return !s.isOutsized(key) })
 	s.account(&s.builder)
 }
 
@@ -316,10 +318,13 @@ func (s *Store) cutBetweenPages(changes record.Batch, partBytes int) (parts []re
 	return append(parts, changes)
 }
 
-// account counts the memory that a builder has added.
+// account counts the memory that a builder has added, and takes its room if that is large.
 func (s *Store) account(b *deltaBuilder) {
 	s.deltaBytes.Add(b.heldBytes)
 	b.heldBytes = 0
+	if cap(b.changes)+cap(b.offsets) > stepBytes {
+		*b = deltaBuilder{mixer: b.mixer, stamp: b.stamp, addedBytes: b.addedBytes}
+	}
 }
 
 // eachPage visits each page that a sorted batch touches, with the changes that are its own.
@@ -405,17 +410,13 @@ func (s *Store) Flush() error {
 // commit syncs the journal, writes a manifest, and drops the journals that the lap has outrun. It is called when no segment is open.
 func (s *Store) commit() error {
 	m := &s.standing
-	applied, err := s.drain()
-	if err == nil {
-		err = s.journals.sync()
-	}
+	err := s.journals.sync()
 	if err != nil {
 		return err
 	}
-	m.newest = max(m.newest, applied)
-	if !m.lazy {
-		m.oldest = applied
-	}
+	s.mu.Lock()
+	m.newest = max(m.newest, s.applied)
+	s.mu.Unlock()
 	unlisted := s.journals.unlist()
 	m.journals = s.journals.extents()
 	m.lastFile = fileNumber(s.lastFile.Load())

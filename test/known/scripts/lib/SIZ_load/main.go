@@ -17,7 +17,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ledgerline/api"
 	"ledgerline/client"
 	"ledgerline/meta"
 )
@@ -127,10 +126,5 @@ func main() {
 			}
 			fmt.Println(worst.Milliseconds(), failed)
 		}
-	case "revoke": // revokes so many names, numbered from the second number, so many at a time, for so many seconds
-		each("revocations", n(0), n(2), func(i int) {
-			now := time.Now()
-			check("revoke", cell.RevokeAll(ctx, &api.RevokeRequest{Name: name(n(1) + i), IssuedBy: now.UnixNano(), Expires: now.Unix() + int64(n(3))}))
-		})
 	}
 }
