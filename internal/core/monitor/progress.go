@@ -38,6 +38,8 @@ type progress struct {
 	held uint64
 	// stalledFor is how long applied, owed and held have been as they are, with no excuse.
 	stalledFor node.Ticks
+	// diskWait is this monitor's longest in that time. A fault that all share may end sooner here than the leader's write does.
+	diskWait node.Ticks
 	// stalled is this monitor's own verdict on the leader. With backedUp, its headway is too old to count.
 	stalled, backedUp bool
 	// unserved is what this monitor tells its peers. left says that a majority agrees, and the leader has stalled.
@@ -72,6 +74,10 @@ func (r *replica) judgeLeader() {
 	if p.term != r.term() || owed != p.owed || held > p.held || p.excused && !owed {
 		p.stalledFor = 0
 	}
+	if p.stalledFor <= 1 {
+		p.diskWait = 0
+	}
+	p.diskWait = max(p.diskWait, r.diskWait())
 	p.owed = owed
 	p.held = held
 	p.backedUp = p.leader != rejoin.Nobody && p.term == r.term() && r.m.fitness.IsBackedUp(r.m.nameOf(p.leader))
@@ -122,9 +128,9 @@ func (r *replica) patience() node.Ticks {
 	case !r.progress.owed:
 		wait = timeout.Most // an idle leader's rounds are idleTicks apart, and further if it misses ticks
 	}
-	commit := r.diskWait() + min(r.m.fitness.Distance().Furthest, timeout.Most)
+	commit := r.progress.diskWait + min(r.m.fitness.Distance().Furthest, timeout.Most)
 	// One of the two writes may begin a new file, and then syncs twice.
-	return max(wait, timeout.Least+2*commit+r.diskWait()) + hiccupTicks
+	return max(wait, timeout.Least+2*commit+r.progress.diskWait) + hiccupTicks
 }
 
 // headway returns nil unless Raft says that this monitor leads.
