@@ -195,7 +195,10 @@ func (sv *supervisor) begin(ctx context.Context) {
 func (sv *supervisor) run(ctx context.Context) {
 	output := sv.warden.openLog(sv.group.name, sv.node.ID)
 	defer output.Close()
-	defer sv.note.close()
+	if err := sv.takeNoteOver(); err != nil {
+		sv.log.Warn("cannot go on with the last warden's note", "error", err)
+	}
+	defer sv.handNoteOver()
 	for ctx.Err() == nil {
 		if err := sv.live(ctx, output); err != nil && ctx.Err() == nil {
 			sv.log.Error("cannot start the node", "error", err)
