@@ -18,6 +18,7 @@ func (f *fleet) shutDown(name string) {
 
 // loseAFollower returns the machines of the leader, of the other follower, and of the one that is lost.
 func (f *fleet) loseAFollower() (leader, follower, lost string) {
+	f.load()
 	status := f.awaitSeatsApart()
 	followers := status.With("follower")
 	f.lose(followers[1].Machine)
@@ -34,6 +35,7 @@ func TestWardensRestartBesideAnAbsentMachineWithNoOperator(t *testing.T) {
 		f.awaitServiceWithout(lost)
 		f.do(meta.Request{Op: meta.OpCreate, Path: "after-" + name})
 	}
+	f.boot(lost)
 }
 
 // The original is the only other log with the write.
