@@ -2,8 +2,11 @@ package main
 
 import (
 	"context"
+	"crypto/x509"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"ledgerline/api"
@@ -23,18 +26,39 @@ func (r *register) noted() (noted []*api.RevokeRequest, err error) {
 		return nil, nil
 	}
 	entries, err := r.folder.Revoked()
-	var names []string
-	for _, certificate := range r.issued {
-		names = append(names, nameIn(certificate))
-	}
-	requests, unknown := revocation.RequestsBehind(entries, names)
-	for _, request := range requests {
-		noted = append(noted, &api.RevokeRequest{Serial: request.Serial, Name: request.Name, IssuedBy: request.IssuedBy, Expires: request.Expires})
-	}
+	noted, unknown := requestsBehind(entries, r.issued)
 	if unknown > 0 {
 		err = fmt.Errorf("%s has no certificate of %d names that it has revoked", r.folder, unknown)
 	}
 	return noted, err
+}
+
+// requestsBehind undoes revocation.Until. An entry has only a name's hash, so it counts those whose names no certificate has.
+func requestsBehind(entries []string, issued []*x509.Certificate) (requests []*api.RevokeRequest, unknown int) {
+	byKey := map[string]string{}
+	for _, certificate := range issued {
+		byKey[revocation.Key(nameIn(certificate))] = nameIn(certificate)
+	}
+	for _, entry := range entries {
+		subject, expiry, _ := strings.Cut(entry, "@")
+		expires, err := strconv.ParseInt(expiry, 10, 64)
+		if err != nil {
+			continue
+		}
+		if expires == revocation.Never.Unix() {
+			expires = 0
+		}
+		key, issuedBy, isName := revocation.ParseName(subject)
+		switch {
+		case !isName:
+			requests = append(requests, &api.RevokeRequest{Serial: subject, Expires: expires})
+		case byKey[key] != "":
+			requests = append(requests, &api.RevokeRequest{Name: byKey[key], IssuedBy: issuedBy, Expires: expires})
+		default:
+			unknown++
+		}
+	}
+	return requests, unknown
 }
 
 // byExpiry sets apart the revocations whose certificates nobody can use at a time. The notes are never thinned, and a cell's list is bounded.

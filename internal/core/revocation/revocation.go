@@ -53,14 +53,21 @@ type Bearer struct {
 	Issued int64
 }
 
-// key is short however long the name is.
-func key(name string) string {
+// Key stands for a name in its entries. It is short however long the name is.
+func Key(name string) string {
 	sum := sha256.Sum256([]byte(name))
 	return fmt.Sprintf("%s%x", namePrefix, sum[:16])
 }
 
 // OfName returns the entry that bars a name's certificates, but for those that are issued later.
-func OfName(name string, issuedBy int64) string { return fmt.Sprintf("%s:%d", key(name), issuedBy) }
+func OfName(name string, issuedBy int64) string { return fmt.Sprintf("%s:%d", Key(name), issuedBy) }
+
+// ParseName undoes OfName, as far as the name's Key.
+func ParseName(entry string) (key string, issuedBy int64, isName bool) {
+	at := strings.LastIndexByte(entry, ':')
+	issuedBy, err := strconv.ParseInt(entry[at+1:], 10, 64)
+	return entry[:max(at, 0)], issuedBy, err == nil && strings.HasPrefix(entry, namePrefix)
+}
 
 // Lapse returns the entry that lets another be forgotten.
 func Lapse(entry string, expiry time.Time) string { return fmt.Sprintf("%s@%d", entry, expiry.Unix()) }
@@ -129,13 +136,8 @@ func (l *List) Add(entries ...string) bool {
 		}
 		l.has[entry] = true
 		l.entries = append(l.entries, entry)
-		if !strings.HasPrefix(entry, namePrefix) {
-			continue
-		}
-		at := strings.LastIndexByte(entry, ':')
-		stamp, err := strconv.ParseInt(entry[at+1:], 10, 64)
-		if err == nil {
-			l.issuedBy[entry[:at]] = max(l.issuedBy[entry[:at]], stamp)
+		if key, stamp, isName := ParseName(entry); isName {
+			l.issuedBy[key] = max(l.issuedBy[key], stamp)
 			l.stamps[stamp] = true
 		}
 	}
@@ -150,13 +152,13 @@ func (l *List) Entries() []string { return slices.Clip(l.entries) }
 
 // Bars reports whether a certificate is revoked.
 func (l *List) Bars(b Bearer) bool {
-	issuedBy, named := l.issuedBy[key(b.Name)]
+	issuedBy, named := l.issuedBy[Key(b.Name)]
 	return l.has[b.Serial] || named && b.Issued <= issuedBy
 }
 
 // SparesByDate reports whether a certificate's name is revoked, and only its issuer's clock says
 // that it is younger. An issuer that knows of a revocation ahead of its clock writes the next nanosecond.
 func (l *List) SparesByDate(b Bearer) bool {
-	_, named := l.issuedBy[key(b.Name)]
+	_, named := l.issuedBy[Key(b.Name)]
 	return named && !l.Bars(b) && !l.stamps[b.Issued-1]
 }
