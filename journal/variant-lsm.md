@@ -461,6 +461,9 @@ Every load became a file, and every file stayed open ([SIZ8](bugs/SIZ8-lsm-ran-o
 The old code was not run at 100 million, where it would have made 2,000 and 25,000 files. No store of 200 GB was made. By these figures it has 3,200 to 6,400 full tables and some hundreds of small ones in each tree.
 Its indexes take about 1.1 GB, which no setting bounds, and it opens by reading about 3.5 GB of them and of filters.
 
+A store of 48 million files that the old code had loaded as 12,000 tables would not open with 2,048 descriptors. The new opened it in 0.7 s with 778, and joined it to 751 files in 150 s at idle priority.
+The longest `Apply` meanwhile took 0.46 s. The old code then opened it too, and every scan had the same checksum.
+
 A loaded table that lay above the oldest run kept its filter after a restart, room or no room. It now does without, as it did when it was loaded.
 
 ## Calls by number beside many new links

@@ -8,17 +8,18 @@
 Each such round also sent the whole list to every gateway, and in a signed copy of the state to every executor, which wrote it to its disk.
 
 **Fix.** The state has an index that follows the list (`revocation.Index`). A gateway is sent only what follows its last list, unless its link is new, entries have been forgotten, or it is of 0.7.0.
+A gateway judges again only the connections that the new entries name, where it used to judge all.
 The executors' copy waits for the next certificate. Until then a recovery finds the revocation in the journals, which is all that `cert revoke` ever waited for.
 
 | On three cores of a busy machine, one run each | The first 300 | The 300 after 4,000 | The longest write beside those |
 |---|---|---|---|
 | The index and the later copy | 1.8 s | 4.9 s | 1,367 ms |
-| With brief histories too | 0.8 s | 0.7 s | 40 ms |
+| With brief histories too, but before the change to the gateway's connections | 0.8 s | 0.7 s | 40 ms |
 
-The first row was meant to have all three. A slip had taken every gateway for an old one, and the script passed even so. The test that counts entries caught it.
+The first row was meant to have brief histories too. A slip had taken every gateway for an old one, and the script passed even so. The test that counts entries caught it.
 
-**What is left.** While revocations go on, the executors still get the whole list with each certificate, which is a few times a second. A gateway still looks at each of its connections for each round that revokes.
+**What is left.** While revocations go on, the executors still get the whole list with each certificate, which is a few times a second.
 
 **Cost.** Each monitor keeps maps of the list. `History` has a new field, which no gateway of 0.7.0 is sent.
 
-**Test.** `monitor.TestARevocationSendsNobodyTheWholeList`, `revocation.TestARevocationCostsNoPassOverTheList` and `voter.TestRevocationsAreAddedOnlyToTheListThatTheyFollow`.
+**Test.** `monitor.TestARevocationSendsNobodyTheWholeList`, `gateway.TestARevocationJudgesNoConnectionOfAnotherName`, `revocation.TestARevocationCostsNoPassOverTheList` and `voter.TestRevocationsAreAddedOnlyToTheListThatTheyFollow`.

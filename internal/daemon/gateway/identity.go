@@ -30,6 +30,8 @@ type identity struct {
 	disconnect context.CancelFunc
 	// barred is set once the certificate is revoked or has expired.
 	barred atomic.Bool
+	// serial and nameKey are what an entry would revoke it by. They belong to the open connections' lock.
+	serial, nameKey string
 	// left is set once it is no longer among the open connections.
 	left atomic.Bool
 	// shown is the client's receipt, until that is known to be honoured (receipts.go).

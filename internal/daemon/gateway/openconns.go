@@ -70,6 +70,8 @@ func (g *openConns) admit(who *identity, conn *socket) error {
 	g.barPostdated(who.certificate())
 	err := g.objection(who.certificate())
 	if err == nil {
+		bearer := bearerOf(who.certificate())
+		who.serial, who.nameKey = bearer.Serial, revocation.Key(bearer.Name)
 		g.present[who] = conn
 		g.expect(who.certificate().NotAfter)
 	}
@@ -118,9 +120,19 @@ func (g *openConns) revocations() []string {
 func (g *openConns) revoke(entries []string) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.revoked.Add(entries...) {
-		g.sweep()
+	known := len(g.revoked.Entries())
+	if !g.revoked.Add(entries...) {
+		return
 	}
+	// Judging every connection again would hold up the gateway's requests.
+	subjects := map[string]bool{}
+	for _, entry := range g.revoked.Entries()[known:] {
+		if key, _, isName := revocation.ParseName(entry); isName {
+			subjects[key] = true
+		}
+		subjects[entry] = true
+	}
+	g.sweep(func(who *identity) bool { return subjects[who.serial] || subjects[who.nameKey] })
 }
 
 func (g *openConns) expire(now time.Time) {
@@ -130,13 +142,16 @@ func (g *openConns) expire(now time.Time) {
 		g.now = now
 	}
 	if !g.nextExpiry.IsZero() && g.now.After(g.nextExpiry) {
-		g.sweep()
+		g.nextExpiry = time.Time{}
+		g.sweep(func(*identity) bool { return true })
 	}
 }
 
-func (g *openConns) sweep() {
-	g.nextExpiry = time.Time{}
+func (g *openConns) sweep(isConcerned func(*identity) bool) {
 	for who, conn := range g.present {
+		if !isConcerned(who) {
+			continue
+		}
 		g.barPostdated(who.certificate())
 		if g.objection(who.certificate()) == nil {
 			g.expect(who.certificate().NotAfter)
