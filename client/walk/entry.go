@@ -40,6 +40,8 @@ type Entry struct {
 	// pathHash stands for the path in a trail. gathered, unless nil, takes the place of a directory's listing on the way back.
 	pathHash uint64
 	gathered *gathered
+	// ordinal is a directory's place among the marks of the trail that it was read from.
+	ordinal int
 	// former is the inode that was last met at the path of an entry that is Replaced.
 	former uint64
 	// isPathTaken says that one of those which were met there did not leave it free.

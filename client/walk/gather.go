@@ -57,15 +57,9 @@ func (r *wholeRun) listGathered(ctx context.Context, dir *Entry, after string) (
 	return entries, last, nil
 }
 
-// arrivalsIn returns the entries of some directories that are still to be visited, each with what is gathered beneath it.
-func (r *wholeRun) arrivalsIn(changed map[uint64]*Entry) ([]*Entry, error) {
-	for inode, dir := range r.aboveNew {
-		if changed[inode] == nil || dir.Attr.Version < changed[inode].Attr.Version {
-			changed[inode] = dir
-		}
-	}
-	clear(r.aboveNew)
-	arrivals, err := r.unmetIn(slices.Collect(maps.Values(changed)))
+// arrivalsAmong returns the stamped entries that are still to be visited, each with what is gathered beneath it.
+func (r *wholeRun) arrivalsAmong(stamped []*Entry) ([]*Entry, error) {
+	arrivals, err := r.withoutMet(stamped)
 	room := uint64(maxGathered)
 	for level := arrivals; err == nil && len(level) > 0; {
 		var dirs []*Entry
@@ -93,7 +87,7 @@ func (r *wholeRun) prune(e *Entry) bool {
 		return false
 	}
 	if e.IsDir() {
-		r.aboveNew[e.Parent.Attr.Inode] = e.Parent
+		r.aboveNew[e.Parent.Attr.Inode] = meetingOf(e.Parent)
 	}
 	return true
 }
@@ -106,15 +100,20 @@ func (r *wholeRun) hasOlder(e *Entry) bool {
 	return !r.isNewlyMade(e.Attr.Inode) || slices.ContainsFunc(slices.Collect(maps.Values(e.gathered.entries)), r.hasOlder)
 }
 
+// unmetIn is for directories that have arrived.
 func (r *wholeRun) unmetIn(dirs []*Entry) ([]*Entry, error) {
 	found := make([][]*Entry, len(dirs))
 	var listings errgroup.Group
 	listings.SetLimit(entriesAtOnce)
 	for i, dir := range dirs {
 		listings.Go(func() (err error) {
-			found[i], err = r.stampedIn(dir)
-			if dir.Return == 0 || client.IsOutage(err) {
+			var entries []*Entry
+			err = r.listAll(dir, func(name string, attr *meta.Attr) { entries = append(entries, dir.Child(name, attr)) })
+			if client.IsOutage(err) {
 				return r.tell(dir, err)
+			}
+			if err == nil {
+				found[i] = slices.DeleteFunc(entries, r.isPassing)
 			}
 			dir.gathered = &gathered{failure: err} // which matters only if the pass goes into it
 			return nil
@@ -125,23 +124,6 @@ func (r *wholeRun) unmetIn(dirs []*Entry) ([]*Entry, error) {
 		return nil, err
 	}
 	return r.withoutMet(slices.Concat(found...))
-}
-
-// stampedIn returns the entries that may have come to a directory since it was listed, if it was. An inode that gets a name is stamped.
-func (r *wholeRun) stampedIn(dir *Entry) (stamped []*Entry, err error) {
-	since := dir.Attr.Version
-	if dir.Return != 0 || dir.Attr.Inode == meta.Root {
-		since = 0
-	}
-	err = r.listAll(dir, func(name string, attr *meta.Attr) {
-		if attr.Version > since {
-			stamped = append(stamped, dir.Child(name, attr))
-		}
-	})
-	if err != nil {
-		return nil, err
-	}
-	return slices.DeleteFunc(stamped, r.isPassing), nil
 }
 
 func (r *wholeRun) listAll(dir *Entry, visit func(name string, attr *meta.Attr)) error {

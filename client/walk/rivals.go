@@ -63,9 +63,7 @@ func (r *wholeRun) noteRemade(arrivals []*Entry) error {
 		return nil
 	})
 	for inode := range remade {
-		if !r.isNewlyMade(inode) {
-			r.firstNew[meta.CellOf(inode)] = inode
-		}
+		r.noteNew(inode)
 	}
 	return r.top.About(err)
 }

@@ -94,7 +94,7 @@ func (t *trail) each(top *Entry, do func(mark)) error {
 		return buffer
 	}
 	way := []*Entry{nil}
-	for {
+	for ordinal := 0; ; ordinal++ {
 		b := next(markBytes)
 		if err == io.EOF {
 			return nil
@@ -104,7 +104,7 @@ func (t *trail) each(top *Entry, do func(mark)) error {
 		m.takesPath = b[19] != 0
 		if m.kind >= listedDirectory {
 			b = next(listedBytes)
-			m.dir = &Entry{Parent: m.in, Depth: top.Depth + level, pathHash: m.path}
+			m.dir = &Entry{Parent: m.in, Depth: top.Depth + level, pathHash: m.path, ordinal: ordinal}
 			m.dir.Attr = meta.Attr{Type: meta.TypeDirectory, Inode: m.inode, Version: binary.LittleEndian.Uint64(b)}
 			m.dir.Name = string(next(int(binary.LittleEndian.Uint16(b[8:]))))
 			way = append(way[:level+1], m.dir)
