@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -15,6 +16,10 @@ import (
 	"ledgerline/client"
 	"ledgerline/meta"
 )
+
+// maxMendedUnknown bounds the repaired files that a run remembers in case another has found them bad meanwhile.
+// Its review takes in the others too, unless they were found by a path outside its own.
+const maxMendedUnknown = 1000
 
 // keeper is the part of a run that keeps its findings, its progress and its result in the cluster.
 type keeper struct {
@@ -38,7 +43,7 @@ type keeper struct {
 	unconfirmed []storedFinding
 	// repairedUnknown counts the repaired files that were not in the set.
 	repairedUnknown uint64
-	// mended has a Stat for each file that was bad, and that this run has found intact or repaired.
+	// mended has a Stat for each file of the set that this run has found intact or repaired, and for some others that it has repaired.
 	mended map[uint64]*meta.Request
 	// owesReview says that the set may hold a file which this run knows to be intact, removed or moved.
 	owesReview bool
@@ -108,10 +113,14 @@ func (v *verifier) note(k *check) {
 	case k.finding.isLoss():
 		v.unkept[inode] = storedFinding{Path: []byte(k.entry.Path()), Condition: k.finding.Condition, Inode: inode, Via: v.via}
 	case k.finding.Condition == Repaired || v.known.has(inode):
-		v.mended[inode] = k.entry.Request(meta.OpStat)
 		v.owesReview = true
 		if !v.known.has(inode) {
 			v.repairedUnknown++
+		}
+		if v.known.has(inode) || len(v.mended) < len(v.known.files)+maxMendedUnknown {
+			stat := k.entry.Request(meta.OpStat)
+			stat.HintName = strings.Clone(stat.HintName) // or it would keep its whole page
+			v.mended[inode] = stat
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"ledgerline/client"
+	"ledgerline/client/walk"
 	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/meta"
 )
@@ -263,4 +264,17 @@ func TestARunDoesNotKeepUpAnAlarmThatWasRepairedBeforeItWasNoted(t *testing.T) {
 	})
 	stop()
 	<-ended
+}
+
+func TestARepairRemembersFewOfItsFiles(t *testing.T) {
+	const files, known = 5 * maxMendedUnknown, 4 * maxMendedUnknown
+	v := newVerifier(&Verification{}, nil)
+	v.books = new(client.Bulk)
+	v.known.files = map[uint64]storedFinding{known: {}}
+	for inode := range uint64(files) {
+		v.note(&check{entry: &walk.Entry{Attr: meta.Attr{Inode: inode}}, finding: Finding{Condition: Repaired}})
+	}
+	if len(v.mended) > 2*maxMendedUnknown || v.mended[known] == nil || v.repairedUnknown != files-1 {
+		t.Errorf("it remembers %d of %d, and for the one in the set %v", len(v.mended), v.repairedUnknown+1, v.mended[known])
+	}
 }

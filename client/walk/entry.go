@@ -34,6 +34,9 @@ type Entry struct {
 	LeavesPathFree bool
 	// Return is zero unless a Whole has gone back for the entry.
 	Return Return
+	// SeemsSaved is set for Whole.Displaced, if the forerunner has left the tree and the entry seems to have been made during the walk.
+	// That is a guess, by times that its owner can set.
+	SeemsSaved bool
 
 	// first is a directory's first page, from when the entry has been prepared until it is visited.
 	first *Page
@@ -46,6 +49,8 @@ type Entry struct {
 	former uint64
 	// isPathTaken says that one of those which were met there did not leave it free.
 	isPathTaken bool
+	// wasMet says that its inode has been met by another name.
+	wasMet bool
 }
 
 // Top looks up the top of a tree. As in a shell, it follows a final symlink only if the path ends with a slash.

@@ -172,7 +172,7 @@ func (r *wholeRun) withoutMet(entries []*Entry) ([]*Entry, error) {
 			continue
 		case metAt[e.pathHash] != 0:
 			e.Return, e.former = Replaced, metAt[e.pathHash]
-			e.isPathTaken = isTaken[e.pathHash]
+			e.isPathTaken, e.wasMet = isTaken[e.pathHash], meetings[inode] > 0
 		case meetings[inode] > 0:
 			e.Return = Linked
 		default:

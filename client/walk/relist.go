@@ -153,9 +153,7 @@ func (l *relisting) sift() error {
 	if err != nil {
 		return l.top.About(err)
 	}
-	for cell, since := range l.follower.sinces() {
-		l.noteNew(meta.InCell(cell, since))
-	}
+	l.noteSinces()
 	isLogWhole := l.follower.lacking() == nil
 	hasArrived := map[uint64]bool{}
 	for _, e := range l.batch {

@@ -104,10 +104,13 @@ func (r *wholeRun) tellOfDisplaced() error {
 	if err != nil {
 		return r.top.About(err)
 	}
+	r.noteSinces()
 	for _, e := range r.successors {
-		if !r.hasDisplaced(e) {
+		hasDisplaced := r.hasDisplaced(e)
+		if !hasDisplaced && (e.wasMet || r.isNewlyMade(e.Attr.Inode)) {
 			continue
 		}
+		e.SeemsSaved = !hasDisplaced && r.drafts.seemsNew(&e.Attr)
 		err := r.Displaced(e)
 		if err != nil {
 			return err

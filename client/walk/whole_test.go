@@ -370,7 +370,9 @@ func times(count int, step func(*meta.Call)) func(*meta.Call) {
 	}
 }
 
-func TestAWalkThatSucceedsHasMetAllThatStayedInTheTree(t *testing.T) {
+func TestAWalkThatSucceedsHasMetAllThatStayedInTheTree(t *testing.T) { walkBesideMovers(t, 48) }
+
+func walkBesideMovers(t *testing.T, seeds uint64) {
 	for name, writer := range map[string]func(*world) func(*meta.Call){
 		"random moves": func(w *world) func(*meta.Call) { return times(1+w.random.IntN(4), w.shuffle) },
 		"a dodger":     func(w *world) func(*meta.Call) { return w.dodger(w.random.IntN(60)) },
@@ -385,7 +387,7 @@ func TestAWalkThatSucceedsHasMetAllThatStayedInTheTree(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			eachSeed(t, 48, func(t *testing.T, seed uint64) {
+			eachSeed(t, seeds, func(t *testing.T, seed uint64) {
 				for _, err := range newTrial(t, meta.Rules8, seed).walk(seed%8 >= 4, writer) {
 					if !errors.Is(err, walk.ErrChanged) {
 						t.Error(err)
