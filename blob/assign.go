@@ -230,7 +230,8 @@ func AssignWith(ctx context.Context, c *client.Client, where string, options Ass
 	if err != nil {
 		return err
 	}
-	in := &inspection{AssignOptions: options, client: c, next: next, verified: map[string]bool{}, clusters: map[string]bool{next.cluster: true}}
+	in := &inspection{AssignOptions: options, client: c, next: next, clusters: map[string]bool{next.cluster: true}}
+	defer in.verified.close()
 	in.leavesFolder = cells[0].namesFolder
 	former := in.reachFormer(ctx, cells[0].assignment)
 	moved := slices.ContainsFunc(cells, (*cell).hasMoved)
@@ -344,7 +345,7 @@ func (in *inspection) checkClosed(ctx context.Context, former *Store, cells []*c
 		in.former = nil
 	}
 	in.isFinal = true
-	isNew := cells[0].ID == "" && len(in.verified) == 0 && in.gap == nil
+	isNew := cells[0].ID == "" && in.verified.isEmpty() && in.gap == nil
 	if err == nil && in.Requirement == RequireContents && !isNew {
 		err = in.checkAll(ctx)
 	}

@@ -17,12 +17,11 @@ import (
 	"ledgerline/meta"
 )
 
-const (
-	// maxGarbage bounds the locators held in memory, and so one run's work.
-	maxGarbage = 4_000_000
-	// collectWidth is how many blobs are removed at a time, and how many of each cell are examined.
-	collectWidth = 64
-)
+// collectWidth is how many blobs are removed at a time, and how many of each cell are examined.
+const collectWidth = 64
+
+// maxGarbage bounds the locators held in memory, and so one run's work. Only tests change it.
+var maxGarbage = 4_000_000
 
 var errTooDeep = errors.New("a directory lies too deep to be listed")
 
@@ -118,6 +117,9 @@ type collector struct {
 	seen     map[int]sightings
 	lineages map[int]*lineage
 
+	// trashed has the blobs that the trash needed when the garbage was last full. They stay out of it, or it would soon be full again.
+	trashed nameSet
+
 	mu      sync.Mutex
 	result  Collection
 	garbage map[string]bool
@@ -151,6 +153,7 @@ func (s *Store) CollectAcceptingLoss(ctx context.Context, c *client.Client, dryR
 // CollectWith is Collect with all its options. It also drops the trash records that have expired.
 func (s *Store) CollectWith(ctx context.Context, c *client.Client, options CollectOptions) (Collection, error) {
 	k := s.newCollector(c, options)
+	defer k.trashed.close()
 	err := k.run(ctx)
 	k.result.More = k.result.More || len(k.unread) > 0
 	return k.result, err
@@ -186,14 +189,14 @@ func (k *collector) judge(ctx context.Context) error {
 		err = k.findGarbage(ctx)
 	}
 	if err == nil && len(k.garbage) > 0 {
-		err = k.spareTrashed(ctx)
+		err = k.spareTrashed(ctx, false)
 	}
 	if err == nil && len(k.garbage) > 0 {
 		err = k.reconsider(ctx)
 	}
 	if err == nil && len(k.garbage) > 0 {
 		// A mark that this misses was made after these blobs had died and left the trash, so its backup names none of them.
-		err = k.spareMarked(ctx)
+		err = k.spareMarked(ctx, true)
 	}
 	k.result.Unreferenced = len(k.garbage)
 	return err
@@ -350,8 +353,8 @@ func (k *collector) reconsider(ctx context.Context) (err error) {
 	return nil
 }
 
-// spareMarked takes from the garbage those that a backup may name.
-func (k *collector) spareMarked(ctx context.Context) error {
+// spareMarked takes from the garbage those that a backup may name. It is told whether the trash has been asked about them.
+func (k *collector) spareMarked(ctx context.Context, haveLeftTrash bool) error {
 	marks, err := k.markRecords(ctx)
 	if err != nil || len(marks) == 0 {
 		return err
@@ -379,24 +382,33 @@ func (k *collector) spareMarked(ctx context.Context) error {
 		if kept[hashName(name)] {
 			delete(k.garbage, name)
 			k.result.Marked.Blobs++
-			k.keep(name, longAgo)
+			since, isNoted := k.goneSince[name]
+			switch {
+			case haveLeftTrash:
+				since = longAgo
+			case !isNoted:
+				since = unknownTime
+			}
+			k.keep(name, since)
 		}
 	}
 	return nil
 }
 
 // checkRoom sets More once the run has all that it can hold. Marked and trashed blobs do not count, or they could fill every run.
+// The trash takes far longer to read than the marks, so that is done only if it must be.
 func (k *collector) checkRoom(ctx context.Context) error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if len(k.garbage)+len(k.oldTraces) < maxGarbage {
 		return ctx.Err()
 	}
-	err := k.spareTrashed(ctx)
-	if err == nil {
-		err = k.spareMarked(ctx)
+	isCrowded := func() bool { return len(k.garbage)+len(k.oldTraces) >= maxGarbage/2 }
+	err := k.spareMarked(ctx, false)
+	if err == nil && isCrowded() {
+		err = k.spareTrashed(ctx, true)
 	}
-	k.result.More = len(k.garbage)+len(k.oldTraces) >= maxGarbage/2
+	k.result.More = isCrowded()
 	return err
 }
 
@@ -508,6 +520,10 @@ func (k *collector) examine(ctx context.Context, o origin) error {
 	if !k.AcceptLoss && !k.isOursAlone(o) {
 		k.result.Spared++
 		k.keep(o.name, unknownTime)
+		return nil
+	}
+	if k.trashed.has(o.name) {
+		k.result.Trashed++
 		return nil
 	}
 	k.garbage[o.name] = true

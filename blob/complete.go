@@ -21,12 +21,8 @@ import (
 	"ledgerline/meta"
 )
 
-const (
-	// maxVerified bounds the locators that an inspection remembers. It reads the others again.
-	maxVerified = 4_000_000
-	// inspectWidth is how many blobs are read at a time.
-	inspectWidth = 16
-)
+// inspectWidth is how many blobs are read at a time.
+const inspectWidth = 16
 
 // inspection finds out whether a store has all of a cluster's contents.
 type inspection struct {
@@ -39,8 +35,9 @@ type inspection struct {
 	// leavesFolder says that the cluster's store has been a folder.
 	leavesFolder bool
 
-	mu       sync.Mutex
-	verified map[string]bool
+	verified nameSet
+
+	mu sync.Mutex
 	// clusters has this one, and those from whose backups it has blobs.
 	clusters map[string]bool
 	// gap, unless nil, says why a walk may have passed over a file.
@@ -79,14 +76,17 @@ func (in *inspection) checkFiles(ctx context.Context, each func(ctx context.Cont
 	group.SetLimit(inspectWidth)
 	check := func(file *meta.Attr, path string, verify func(context.Context, origin, *meta.Attr, string) error) {
 		o, isBlob := blobOf(file)
-		if !isBlob || in.isVerified(o.name) {
+		if !isBlob || in.verified.has(o.name) {
 			return
 		}
 		whose := fmt.Sprintf("inode %d points at", file.Inode)
 		if path != "" {
 			whose = fmt.Sprintf("%q, inode %d, points at", path, file.Inode)
 		}
-		group.Go(func() error { return verify(ctx, o, file, whose) })
+		group.Go(func() error {
+			// What has left its file since is needed only by the trash, a mark or another history, which come later.
+			return unlessLetGo(verify(ctx, o, file, whose), func() (bool, error) { return isDead(ctx, in.client, o) })
+		})
 	}
 	var parts partFinder
 	err := each(ctx, func(entry *meta.Attr, path string) {
@@ -95,6 +95,18 @@ func (in *inspection) checkFiles(ctx context.Context, each func(ctx context.Cont
 	})
 	parts.each(func(part *meta.Attr) { check(part, "", in.verifyUnlessLost) }) // whoever can make symlinks can make one up
 	return cmp.Or(group.Wait(), err)
+}
+
+// unlessLetGo returns the failure of a blob's check, unless what named the blob no longer does, so that a collection may have removed it.
+func unlessLetGo(failure error, isLetGo func() (bool, error)) error {
+	if !errors.Is(failure, ErrIncomplete) {
+		return failure
+	}
+	is, err := isLetGo()
+	if is && err == nil {
+		return nil
+	}
+	return failure
 }
 
 // checkTree misses the files that are too deep or have no name.
@@ -117,6 +129,7 @@ func (in *inspection) checkCensus(ctx context.Context) error {
 // are what a request still on its way will point at, what a backup or another history may need, and all from before an import.
 func (in *inspection) checkFormer(ctx context.Context) error {
 	k := in.former.newCollector(in.client, CollectOptions{DryRun: true, Sweep: true})
+	defer k.trashed.close()
 	k.moving = in
 	err := k.judge(ctx)
 	for _, cluster := range in.knownClusters() {
@@ -143,7 +156,7 @@ func (in *inspection) checkFormer(ctx context.Context) error {
 func (in *inspection) listUnverified(ctx context.Context, cluster string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
 		for name, err := range in.former.list(ctx, cluster) {
-			if (err != nil || !in.isVerified(strings.TrimSuffix(name, hashesSuffix))) && !yield(name, err) {
+			if (err != nil || !in.verified.has(strings.TrimSuffix(name, hashesSuffix))) && !yield(name, err) {
 				return
 			}
 		}
@@ -266,18 +279,10 @@ func (in *inspection) excuse(o origin, whose, why string) {
 }
 
 func (in *inspection) noteVerified(o origin) {
+	in.verified.add(o.name)
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.clusters[o.cluster] = true
-	if len(in.verified) < maxVerified {
-		in.verified[o.name] = true
-	}
-}
-
-func (in *inspection) isVerified(name string) bool {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	return in.verified[name]
 }
 
 func (in *inspection) knownClusters() []string {

@@ -99,3 +99,10 @@ func (s *Store) RunOutOfInodes(ctx context.Context) {
 
 // ForgetCredentials lasts until the test ends.
 var ForgetCredentials = forgetCredentials
+
+// HoldInMemory bounds the garbage of a collection and the names of a nameSet, until the test ends.
+func HoldInMemory(t *testing.T, blobs int) {
+	garbage, names := maxGarbage, namesInMemory
+	t.Cleanup(func() { maxGarbage, namesInMemory = garbage, names })
+	maxGarbage, namesInMemory = blobs, blobs
+}

@@ -353,17 +353,16 @@ func (s *Store) putMarkRecord(ctx context.Context, name string, r markRecord) er
 	return s.put(ctx, name, io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data))))
 }
 
-// readMarkRecord gives the zero value, which is not finished, for a part that is missing or torn.
+// readMarkRecord gives the zero value, which is not finished, for a part that is missing, torn or unreadable.
 func (s *Store) readMarkRecord(ctx context.Context, name string) (r markRecord, err error) {
-	stored, err := s.get(ctx, name)
-	if errors.Is(err, fs.ErrNotExist) {
+	var data []byte
+	err = s.readNote(ctx, name, func(stored io.Reader) (err error) {
+		data, err = io.ReadAll(io.LimitReader(stored, maxMarkBytes))
+		return err
+	})
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrUnreadable) {
 		return r, nil
 	}
-	if err != nil {
-		return r, err
-	}
-	defer stored.Close()
-	data, err := io.ReadAll(io.LimitReader(stored, maxMarkBytes))
 	if err != nil {
 		return r, err
 	}
@@ -379,14 +378,18 @@ func (s *Store) namedBy(ctx context.Context, r markRecord, among map[nameHash]bo
 	if !r.IsFinished() {
 		return nil, ErrCorrupt
 	}
-	stored, err := s.get(ctx, s.markList(r.ID))
-	if errors.Is(err, fs.ErrNotExist) {
+	var named map[nameHash]bool
+	err := s.readNote(ctx, s.markList(r.ID), func(stored io.Reader) (err error) {
+		named, err = r.namedIn(stored, among)
+		return err
+	})
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrUnreadable) {
 		return nil, ErrCorrupt
 	}
-	if err != nil {
-		return nil, err
-	}
-	defer stored.Close()
+	return named, err
+}
+
+func (r markRecord) namedIn(stored io.Reader, among map[nameHash]bool) (map[nameHash]bool, error) {
 	hash := sha256.New()
 	list := bufio.NewReader(io.TeeReader(stored, hash))
 	named := map[nameHash]bool{}

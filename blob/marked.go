@@ -16,6 +16,9 @@ import (
 	"ledgerline/meta"
 )
 
+// maxNamed bounds the entries of a mark that are held in memory. The store is listed once for each so many.
+const maxNamed = 4_000_000
+
 // contentsSum stands for a blob's contents in a mark. It is zero if they are not known.
 type contentsSum [8]byte
 
@@ -90,7 +93,7 @@ func (in *inspection) checkMarked(ctx context.Context, m markRecord) error {
 	list := bufio.NewReader(stored)
 	for left := m.Blobs; left > 0; {
 		named := map[nameHash][]contentsSum{}
-		for ; left > 0 && len(named) < maxVerified; left-- {
+		for ; left > 0 && len(named) < maxNamed; left-- {
 			_, err = io.ReadFull(list, entry[:entryBytes])
 			if err != nil {
 				return err
@@ -117,7 +120,7 @@ func (in *inspection) checkNamed(ctx context.Context, id string, named map[nameH
 			}
 			sums := named[hashName(name)]
 			delete(named, hashName(name))
-			if sums != nil && sums[0] != (contentsSum{}) && !in.isVerified(name) {
+			if sums != nil && sums[0] != (contentsSum{}) && !in.verified.has(name) {
 				group.Go(func() error { return in.verifyNamed(ctx, id, origin{cluster: cluster, name: name}, sums) })
 			}
 		}

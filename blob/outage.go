@@ -7,15 +7,22 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/minio/minio-go/v7"
+
+	"ledgerline/meta"
 )
 
 // ErrAway says that the store as a whole did not answer, or is no longer the cluster's. That says nothing of any blob.
 var ErrAway = errors.New("the store is away")
+
+// ErrUnreadable says that the store fails to give one object while it gives others, as one does that has found it rotten.
+var ErrUnreadable = errors.New("the store cannot read it")
 
 const (
 	// witnessedReads is how often a read is repeated while the store keeps coming and going.
@@ -37,17 +44,44 @@ func (s *Store) readOrBlame(ctx context.Context, inode uint64, read func() error
 			return away
 		case away != nil:
 			return fmt.Errorf("%w: %w", ErrAway, away)
-		case witnessed || errors.Is(err, ErrCorrupt):
+		case errors.Is(err, ErrCorrupt):
+			return err
+		case witnessed && (isServersFault(err) || errors.Is(err, syscall.EIO)):
+			return fmt.Errorf("%w: %w", ErrUnreadable, err)
+		case witnessed:
 			return err
 		case tries == witnessedReads:
 			return fmt.Errorf("%w again and again: %v", ErrAway, err)
 		}
 		if s.mayLackAllContents(err) {
-			witnessed = answersDuring(ctx, s.givesContents, func() { err = read() })
+			witnessed = answersDuring(ctx, func(ctx context.Context) bool { return s.givesContents(ctx, inode) }, func() { err = read() })
 		} else {
 			witnessed = answersDuring(ctx, s.givesMarker, func() { err = read() })
 			witnessed = witnessed && !s.mayLackAllContents(err)
 		}
+	}
+	return err
+}
+
+// isServersFault tells a bucket's failure to read from one of the caller's own, such as that of her meter or her keys.
+func isServersFault(err error) bool {
+	answer, _ := errors.AsType[minio.ErrorResponse](err)
+	return answer.StatusCode >= http.StatusInternalServerError || errors.Is(err, io.ErrUnexpectedEOF)
+}
+
+// readNote reads one of the store's own objects. It fails with ErrUnreadable if that alone is lost.
+func (s *Store) readNote(ctx context.Context, name string, read func(io.Reader) error) error {
+	try := func() error {
+		stored, err := s.get(ctx, name)
+		if err != nil {
+			return err
+		}
+		defer stored.Close()
+		return read(stored)
+	}
+	err := try()
+	if isServersFault(err) || errors.Is(err, syscall.EIO) {
+		return s.readOrBlame(ctx, meta.Root, try)
 	}
 	return err
 }
@@ -66,8 +100,9 @@ func (s *Store) givesMarker(ctx context.Context) bool {
 	return err == nil
 }
 
-// givesContents reports whether a bucket sends a byte of the object that it last sent, or else of one of the first that it lists.
-func (s *Store) givesContents(ctx context.Context) bool {
+// givesContents reports whether a bucket sends a byte of the object that it last sent or took, or else of one of the first that it lists.
+// A user's keys may list none, and then the files beside an inode serve.
+func (s *Store) givesContents(ctx context.Context, inode uint64) bool {
 	gives, _ := s.sampled.ask(ctx, func(ctx context.Context) (bool, error) {
 		ctx, cancel := context.WithTimeout(ctx, stallTime/3)
 		defer cancel()
@@ -82,9 +117,28 @@ func (s *Store) givesContents(ctx context.Context) bool {
 			}
 			names = append(names, name)
 		}
+		if len(names) == 0 {
+			names = s.blobsBeside(ctx, inode)
+		}
 		return s.givesAny(ctx, names), nil
 	})
 	return gives
+}
+
+func (s *Store) blobsBeside(ctx context.Context, inode uint64) (names []string) {
+	reply, err := s.client.Do(ctx, &meta.Request{Op: meta.OpStat, At: inode})
+	if err == nil {
+		reply, err = s.client.Do(ctx, &meta.Request{Op: meta.OpList, At: reply.Attr.Parent, Limit: sampledObjects})
+	}
+	if err != nil {
+		return nil
+	}
+	for _, file := range reply.Page.All() {
+		if o, isBlob := blobOf(file); isBlob {
+			names = append(names, strings.Clone(o.name))
+		}
+	}
+	return names
 }
 
 // givesAny asks for all at once, since some may hang, and for each only once.

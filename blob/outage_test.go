@@ -105,3 +105,44 @@ func TestNoBlobIsBlamedWhileABucketServesOnlyNames(t *testing.T) {
 		}
 	}
 }
+
+// rot has a bucket answer for some objects as a server does that checks its own sums. It answers 501, which spares the tries.
+func (b *fakeBucket) rot(suffix string, mayList bool) {
+	b.serveWith(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.Method == http.MethodGet && strings.HasSuffix(r.URL.Path, suffix):
+			refuse(w, r, http.StatusNotImplemented, "SlowDownRead")
+		case !mayList && r.URL.Query().Has("list-type"):
+			refuse(w, r, http.StatusForbidden, "AccessDenied")
+		default:
+			b.s3.ServeHTTP(w, r)
+		}
+	})
+}
+
+func TestOneRottenObjectIsNoOutageToKeysThatCannotList(t *testing.T) {
+	b := newFakeBucket(t)
+	a := newArchive(t, b.where)
+	must(a.session.Mkdir(t.Context(), "d", 0o755))
+	file, alone := a.write("f", "text"), a.write("d/alone", "text")
+	a.write("g", "more")
+	b.rot(blobName(alone), false)
+	a.fails(a.Check(t.Context(), alone, nil), blob.ErrUnreadable, "after a save")
+	b.rot(blobName(file), false)
+	a.fails(must(blob.OpenUnnoticed(t.Context(), a.client, "")).Check(t.Context(), file, nil), blob.ErrUnreadable, "beside another file")
+}
+
+func TestARottenMarkSparesEveryBlob(t *testing.T) {
+	for _, part := range []string{".done", ".blobs"} {
+		b := newFakeBucket(t)
+		a := newArchive(t, b.where)
+		a.markFiles(a.write("kept", "text"))
+		a.write("f", "first")
+		a.write("f", "second")
+		b.rot(part, true)
+		got := must(a.Collect(t.Context(), a.client, false))
+		if got.Unreferenced != 0 || got.Marked == nil || len(must(a.Marks(t.Context()))) != 1 {
+			t.Errorf("with a rotten %s, it collected %+v", part, got)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package blob_test
 
 import (
+	"context"
 	"encoding/json"
 	"os"
 	"os/exec"
@@ -9,6 +10,8 @@ import (
 	"testing"
 
 	"ledgerline/blob"
+	"ledgerline/client"
+	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/meta"
 )
 
@@ -49,4 +52,43 @@ func TestANewStoreMayLackOnlyAPartThatTheFormerLacksToo(t *testing.T) {
 	must(0, os.Remove(filepath.Join(where, part.Content.Locator)))
 	a.fails(a.assign(where), blob.ErrIncomplete, "setting the store again, with no other to compare")
 	a.fails(a.assign(next), nil, "moving from a store without the part")
+}
+
+// The census is older than the collection, as that of a large store is.
+func TestAStoreNeedNotHaveWhatWasCollectedDuringItsCheck(t *testing.T) {
+	where := t.TempDir()
+	a := newArchive(t, where)
+	census := func(ctx context.Context, visit func(*meta.Attr)) error {
+		a.putPart("part")
+		a.write("file", "text")
+		for _, name := range []string{"anchor", "note", "file"} {
+			defer visit(must(a.client.Lstat(ctx, name)))
+			a.unlink(name)
+		}
+		a.collects(2, "during the check")
+		return nil
+	}
+	a.fails(blob.AssignWith(t.Context(), a.client, where, blob.AssignOptions{Requirement: blob.RequireContents, Census: census}), nil, "setting the store again")
+}
+
+func TestAStoreNeedNotHaveWhatLeftTheTrashDuringItsCheck(t *testing.T) {
+	where := t.TempDir()
+	a := newLargeArchive(t, where)
+	file := a.write("file", "text")
+	a.unlink("file")
+	a.Overwrite(t.Context(), blobName(file), nil)
+	a.fails(a.assign(where), blob.ErrIncomplete, "while the trash has it")
+	records, _, err := a.client.Bulk().TrashPage(t.Context(), client.TrashQuery{Name: "file", Directory: meta.Root}, meta.TrashKey{})
+	must(0, err)
+	drop, readings := records[len(records)-1].Request(meta.OpDropTrash), 0
+	a.cell.BeforeEach(func(call *meta.Call) {
+		if call.Op != meta.OpTrash {
+			return
+		}
+		readings++
+		if readings == 2 {
+			a.cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: *drop})
+		}
+	})
+	a.fails(a.assign(where), nil, "when it was dropped after the first reading")
 }

@@ -84,6 +84,9 @@ func (s *Store) finishPut(ctx context.Context, o origin, size uint64, digest met
 		return client.Content{}, fmt.Errorf("storing %s: %w", o.name, err)
 	}
 	s.noteUnconfirmed(stored, edition)
+	if size > 0 {
+		s.lastRead.Store(&o.name)
+	}
 	return client.Content{Size: size, Digest: digest, Locator: o.locator()}, nil
 }
 

@@ -13,7 +13,7 @@ import (
 )
 
 // Check reads a file's contents back, and tells a Meter of each piece. It fails with ErrCorrupt, fs.ErrNotExist, ErrHashes,
-// ErrForeign, ErrCold, ErrNoAnswer or ErrAway, or with whatever keeps this one blob from being read. A folder's blob is read from the disk or the server, and not from the kernel's cache.
+// ErrUnreadable, ErrForeign, ErrCold, ErrNoAnswer or ErrAway, or with whatever else keeps this one blob from being read. A folder's blob is read from the disk or the server, and not from the kernel's cache.
 func (s *Store) Check(ctx context.Context, file *meta.Attr, meter Meter) error {
 	if file.Digest == (meta.Digest{}) {
 		return nil

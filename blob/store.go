@@ -103,7 +103,7 @@ type Store struct {
 	pinged    question[struct{}]
 	sampled   question[bool]
 	cache     pieceCache
-	// lastRead names an object whose contents have lately arrived (outage.go).
+	// lastRead names an object whose contents have lately arrived, or been stored (outage.go).
 	lastRead atomic.Pointer[string]
 	// finishing has the IDs of the marks that may have been finished through this Store.
 	finishing sync.Map

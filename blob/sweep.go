@@ -138,26 +138,22 @@ func stillHolds(lapsed, began string, now *meta.Gauges) bool {
 }
 
 func (k *collector) readDead(ctx context.Context, list string) error {
-	stored, err := k.get(ctx, list)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil // another run has dealt with it
-	}
-	if errors.Is(err, ErrCold) {
+	err := k.readNote(ctx, list, func(stored io.Reader) error {
+		lines := bufio.NewScanner(stored)
+		for len(k.candidates) < maxGarbage/2 && lines.Scan() {
+			k.takeNoted(lines.Text())
+		}
+		return lines.Err()
+	})
+	switch {
+	case errors.Is(err, fs.ErrNotExist): // another run has dealt with it
+	case errors.Is(err, bufio.ErrTooLong): // a crash has left zeros
+	case errors.Is(err, ErrCold) || errors.Is(err, ErrUnreadable):
 		k.Sweep = true // that finds all that the list names
-		return nil
-	}
-	if err != nil {
+	default:
 		return err
 	}
-	defer stored.Close()
-	lines := bufio.NewScanner(stored)
-	for len(k.candidates) < maxGarbage/2 && lines.Scan() {
-		k.takeNoted(lines.Text())
-	}
-	if errors.Is(lines.Err(), bufio.ErrTooLong) {
-		return nil // a crash has left zeros
-	}
-	return lines.Err()
+	return nil
 }
 
 func (k *collector) takeNoted(line string) {

@@ -50,11 +50,11 @@ func (in *inspection) checkTrash(ctx context.Context) error {
 	demand := func(t *meta.Trashed) {
 		o, _ := blobOf(&t.Attr)
 		group.Go(func() error {
-			if in.isVerified(o.name) {
+			if in.verified.has(o.name) {
 				return nil
 			}
 			whose := fmt.Sprintf("%q in the trash, inode %d, points at", t.Name, t.Attr.Inode)
-			return in.verifyUnlessLost(ctx, o, &t.Attr, whose)
+			return unlessLetGo(in.verifyUnlessLost(ctx, o, &t.Attr, whose), func() (bool, error) { return hasLeftTrash(ctx, in.client, t) })
 		})
 	}
 	for cell := 0; err == nil && cell < len(gauges); cell++ {
@@ -83,10 +83,21 @@ func (in *inspection) checkTrash(ctx context.Context) error {
 	return cmp.Or(group.Wait(), err)
 }
 
+// hasLeftTrash reports whether a record has expired or been dropped.
+func hasLeftTrash(ctx context.Context, c *client.Client, t *meta.Trashed) (bool, error) {
+	cell := meta.CellOf(t.Attr.Inode)
+	gauges, err := c.Gauges(ctx, cell)
+	if err != nil || t.Deadline <= gauges.LeaseTime {
+		return true, err
+	}
+	records, _, err := c.Bulk().TrashPage(ctx, client.TrashQuery{Cell: cell}, t.TrashKey)
+	return len(records) == 0 || records[0].TrashKey != t.TrashKey, err
+}
+
 // spareTrashed takes from the garbage what can still be brought back. The write that
 // killed a blob put its record too, so a reading that begins after it was found dead meets that.
-// Only an orphan's comes later.
-func (k *collector) spareTrashed(ctx context.Context) error {
+// Only an orphan's comes later. If more blobs will be examined, it remembers all that it could spare.
+func (k *collector) spareTrashed(ctx context.Context, remembers bool) error {
 	var mu sync.Mutex // the caller may hold k.mu
 	group, reading := errgroup.WithContext(ctx)
 	group.SetLimit(collectWidth)
@@ -95,10 +106,14 @@ func (k *collector) spareTrashed(ctx context.Context) error {
 			return eachTrashed(reading, k.admin, cell, 0, func(t *meta.Trashed) {
 				k.Progress()
 				o, isBlob := blobOf(&t.Attr)
+				isNeeded := isBlob && t.Deadline > k.gauges[cell].LeaseTime
+				if isNeeded && remembers {
+					k.trashed.add(o.name)
+				}
 				mu.Lock()
 				defer mu.Unlock()
 				k.learnEnding(t)
-				if isBlob && k.garbage[o.name] && t.Deadline > k.gauges[cell].LeaseTime {
+				if isNeeded && k.garbage[o.name] {
 					delete(k.garbage, o.name)
 					k.result.Trashed++
 				}

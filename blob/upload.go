@@ -97,18 +97,39 @@ func (b *bucket) abort(ctx context.Context, object, upload string) error {
 	return err
 }
 
+// eachUpload asks for the whole bucket's if it is told of none in the folder, since MinIO lists them only so.
 func (b *bucket) eachUpload(ctx context.Context, folder string, visit func(locator string, abort func() error) error) error {
+	prefix, hasAny := b.prefix+folder+"/", false
+	visitOwn := func(upload minio.ObjectMultipartInfo) error {
+		if !strings.HasPrefix(upload.Key, prefix) {
+			return nil
+		}
+		hasAny = true
+		return visit(strings.TrimPrefix(upload.Key, b.prefix), func() error { return b.abort(ctx, upload.Key, upload.UploadID) })
+	}
+	err := b.eachUploadUnder(ctx, prefix, visitOwn)
+	if err != nil || hasAny {
+		return err
+	}
+	err = b.eachUploadUnder(ctx, "", visitOwn)
+	if !hasAny && isRefusal(err) {
+		return nil // a policy may allow only the folder's
+	}
+	return err
+}
+
+func (b *bucket) eachUploadUnder(ctx context.Context, prefix string, visit func(minio.ObjectMultipartInfo) error) error {
 	page := minio.ListMultipartUploadsResult{IsTruncated: true}
 	for page.IsTruncated {
 		next, err := persistFor(ctx, func(ctx context.Context) (minio.ListMultipartUploadsResult, error) {
-			return b.s3.ListMultipartUploads(ctx, b.name, b.prefix+folder+"/", page.NextKeyMarker, page.NextUploadIDMarker, "", 0)
+			return b.s3.ListMultipartUploads(ctx, b.name, prefix, page.NextKeyMarker, page.NextUploadIDMarker, "", 0)
 		})
 		if codeOf(err) == minio.NoSuchUpload {
 			return nil // so some servers say that there are none
 		}
 		for _, upload := range next.Uploads {
 			if err == nil {
-				err = visit(strings.TrimPrefix(upload.Key, b.prefix), func() error { return b.abort(ctx, upload.Key, upload.UploadID) })
+				err = visit(upload)
 			}
 		}
 		if err != nil {

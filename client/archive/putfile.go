@@ -372,7 +372,7 @@ func (p *putter) isStored(s *source, found *meta.Attr) (bool, error) {
 func isIntact(err error) bool { return err == nil || errors.Is(err, blob.ErrHashes) }
 
 func isLost(err error) bool {
-	return errors.Is(err, blob.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.EIO)
+	return errors.Is(err, blob.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, blob.ErrUnreadable)
 }
 
 // hasChanged compares two looks at a local file. Its ctime also moves when it gains or loses a name.

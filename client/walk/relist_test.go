@@ -15,7 +15,7 @@ import (
 func TestAWalkInSmallBatchesMissesNothing(t *testing.T) {
 	walk.UseBatchesOf(t, 2)
 	t.Run("beside movers", func(t *testing.T) { walkBesideMovers(t, 8) })
-	t.Run("beside writers", TestWritersWhoMoveNothingOlderFailNoWalk)
+	t.Run("beside writers", func(t *testing.T) { walkBesideWriters(t, 16, 2) })
 }
 
 func liveBytes() int {

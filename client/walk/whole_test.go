@@ -398,9 +398,12 @@ func walkBesideMovers(t *testing.T, seeds uint64) {
 	}
 }
 
-func TestWritersWhoMoveNothingOlderFailNoWalk(t *testing.T) {
-	eachSeed(t, 48, func(t *testing.T, seed uint64) {
-		failures := newTrial(t, meta.Rules8, seed).walk(false, func(w *world) func(*meta.Call) { return times(1+w.random.IntN(8), w.work) })
+func TestWritersWhoMoveNothingOlderFailNoWalk(t *testing.T) { walkBesideWriters(t, 48, 8) }
+
+// walkBesideWriters has up to so many of their steps before each request.
+func walkBesideWriters(t *testing.T, seeds uint64, steps int) {
+	eachSeed(t, seeds, func(t *testing.T, seed uint64) {
+		failures := newTrial(t, meta.Rules8, seed).walk(false, func(w *world) func(*meta.Call) { return times(1+w.random.IntN(steps), w.work) })
 		if failures != nil {
 			t.Error(failures)
 		}

@@ -177,3 +177,32 @@ func TestOlderRulesAreRefused(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAHoldKeepsNoPartFromBeingSentAgainNorAnyOnceItIsLifted(t *testing.T) {
+	p := newPretend(t)
+	operate := func(request meta.Request) {
+		request.Path, request.Name = "/bucket", "case"
+		must(must(p.admin.OpenSession(ctx, time.Hour)).Do(ctx, &request))
+	}
+	operate(meta.Request{Op: meta.OpMakeVault, TTL: 1000})
+	upload := p.beginUpload()
+	send := func(text string) {
+		sent := must(upload.PutPart(ctx, 1, bodyOf(text)))
+		if parts := must(upload.Parts(ctx)); len(parts) != 1 || parts[0].ETag != sent.ETag {
+			t.Errorf("after it was sent %s, the parts are %+v", text, parts)
+		}
+	}
+	send("before the hold")
+	operate(meta.Request{Op: meta.OpHold})
+	send("under the hold")
+	send("under it again")
+	operate(meta.Request{Op: meta.OpUnhold})
+	send("after it")
+	operate(meta.Request{Op: meta.OpHold})
+	check(upload.Abort(ctx))
+	operate(meta.Request{Op: meta.OpUnhold})
+	must(p.bucket.ListUploads(ctx, objects.Query{Limit: 1}, ""))
+	if left := must(p.admin.Stat(ctx, "/bucket")).Size; left != 0 {
+		t.Errorf("the bucket has %d entries", left)
+	}
+}

@@ -28,6 +28,8 @@ const (
 	lanes = 8
 	// rangesPerSpan is about how much of a long span is handed to an idle lane.
 	rangesPerSpan = 4
+	// checkpointsAtOnce let a copy follow the rated load over a round trip of a second.
+	checkpointsAtOnce = 8
 	// maxRangeBytes is more than any range, and so the most that the throttle saves up.
 	maxRangeBytes = 4 << 20
 
@@ -348,17 +350,38 @@ func (s *snapshot) keepRange(asked span, reply *api.CopyRangeReply) error {
 }
 
 // follow keeps the changes of each checkpoint as it comes, since the cell soon
-// forgets them, until it has reached the cut.
+// forgets them, until it has reached the cut. When it is behind the ranges, it asks for several at once.
 func (s *snapshot) follow(ctx context.Context, end *cut) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var fetches sync.WaitGroup
+	defer fetches.Wait()
+	defer cancel()
+	type fetched struct {
+		changes record.Batch
+		err     error
+	}
+	var asked []chan fetched
 	for s.followed = s.first; !end.endsBy(s, s.followed); s.followed++ {
-		changes, err := s.fetchChanges(ctx, s.followed+1)
+		s.mu.Lock()
+		through := min(max(s.last, s.followed+1), s.followed+checkpointsAtOnce)
+		s.mu.Unlock()
+		for next := s.followed + 1 + uint64(len(asked)); next <= through; next++ {
+			answer := make(chan fetched, 1)
+			asked = append(asked, answer)
+			fetches.Go(func() {
+				changes, err := s.fetchChanges(ctx, next)
+				answer <- fetched{changes, err}
+			})
+		}
+		first := <-asked[0]
+		asked = asked[1:]
 		if end.endsBy(s, s.followed) {
 			return nil // it was chosen meanwhile
 		}
-		if err != nil {
-			return err
+		if first.err != nil {
+			return first.err
 		}
-		for c := range changes.All() {
+		for c := range first.changes.All() {
 			if isCopied(c.Key[0]) {
 				if err := s.changes.Add(c); err != nil {
 					return err

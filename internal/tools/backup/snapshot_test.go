@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -157,6 +158,41 @@ func TestADawdlerCannotHoldUpACopy(t *testing.T) {
 		}
 		if lost := time.Since(began); lost > 3*time.Second {
 			t.Errorf("100 ranges waited %v of simulated time for one variant", lost)
+		}
+	})
+}
+
+// distantCell gives each checkpoint in two pieces, as at the rated load, and each piece takes a round trip.
+type distantCell struct {
+	Source
+	roundTrip time.Duration
+}
+
+func (c distantCell) Changes(_ context.Context, in *api.CopyChangesRequest) (*api.CopyChangesReply, error) {
+	time.Sleep(c.roundTrip)
+	var all record.Batch
+	all.Put([]byte("g"), fmt.Append(nil, in.Checkpoint))
+	piece := all[:1]
+	if in.Offset > 0 {
+		piece = all[1:]
+	}
+	return &api.CopyChangesReply{Piece: piece, Size: uint64(len(all))}, nil
+}
+
+func TestADistantCopyKeepsUpWithTheCheckpoints(t *testing.T) {
+	const checkpoints, period = 100, 250 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		s := &snapshot{Live: Live{Source: distantCell{roundTrip: 2 * period}}, changes: testJob(t).Scratch.Sorter(), last: checkpoints}
+		defer s.close()
+		began := time.Now()
+		err := s.follow(t.Context(), &cut{ends: map[*snapshot]uint64{s: checkpoints}})
+		var last string
+		err = cmp.Or(err, s.changes.Each(func(c record.Change) error {
+			last = string(c.Value)
+			return nil
+		}))
+		if took := time.Since(began); err != nil || took > checkpoints*period || last != fmt.Sprint(checkpoints) {
+			t.Errorf("it took %v of simulated time, and ended at %s: %v", took, last, err)
 		}
 	})
 }

@@ -21,7 +21,7 @@ import (
 )
 
 // An upload is a hidden directory at the top of its bucket, which lasts while it has its record. Each of its parts is a blob.Part,
-// whose anchor and note are there. The note is named by the part's number.
+// whose anchor and note are there. The note is named by the part's number, and then by its anchor if a hold keeps an earlier one in place.
 const (
 	uploadPrefix = archive.UploadPrefix
 	uploadXattr  = "user.s3.upload"
@@ -65,6 +65,8 @@ type Part struct {
 	ETag     string
 	Checksum Checksum
 	blob.Part
+	// named is the version of its note. Of those with one number, the last to be named counts.
+	named uint64
 }
 
 func (u *Upload) encode() string {
@@ -182,8 +184,9 @@ func (b *Bucket) ListUploads(ctx context.Context, q Query, afterID string) (*Upl
 		if u != nil && strings.HasPrefix(u.Key, q.Prefix) {
 			all = append(all, u)
 		}
-		if err == nil && u == nil && time.Since(time.Unix(0, dir.Ctime)) > deadAfter {
-			b.clearUpload(ctx, at.dir, at.prefix+id, dir.Inode) // a front end died while ending it; a user who only reads leaves it to the next
+		// One that is only beginning has no record yet either, but nor has it entries.
+		if err == nil && u == nil && (dir.Size > 0 && at == b.home() || time.Since(time.Unix(0, dir.Ctime)) > deadAfter) {
+			b.clearUpload(ctx, at.dir, at.prefix+id, dir.Inode) // a crash or a hold has kept it; a user who only reads leaves it to the next
 		}
 		return err
 	}
@@ -238,7 +241,12 @@ func (u *Upload) PutPart(ctx context.Context, number int, body *Body) (*Part, er
 		return nil, u.endedOr(ctx, err)
 	}
 	part.Number = number
-	_, err = b.write(ctx, &meta.Request{Op: meta.OpRename, At: u.inode, Path: name + ".new", ToAt: u.inode, ToPath: fmt.Sprintf("%s%05d", partPrefix, number)})
+	naming := &meta.Request{Op: meta.OpRename, At: u.inode, Path: name + ".new", ToAt: u.inode, ToPath: fmt.Sprintf("%s%05d", partPrefix, number)}
+	_, err = b.write(ctx, naming)
+	if is(err, meta.Retained) {
+		naming.ToPath += "." + name
+		_, err = b.write(ctx, naming)
+	}
 	if err != nil {
 		return nil, u.endedOr(ctx, err)
 	}
@@ -298,7 +306,8 @@ func (u *User) readParts(ctx context.Context, upload uint64) (parts []*Part, ent
 		entries = append(entries, meta.Entry{Name: name, Attr: *found})
 		isAnchor[found.Inode] = found.Type == meta.TypeSymlink
 		digits, isPart := strings.CutPrefix(name, partPrefix)
-		part := &Part{Modified: time.Unix(0, found.Mtime).UTC()}
+		digits, _, _ = strings.Cut(digits, ".")
+		part := &Part{Modified: time.Unix(0, found.Mtime).UTC(), named: found.Version}
 		part.Number, _ = strconv.Atoi(digits)
 		// Anchors sort first. Without that test, a made-up symlink could have the front end read any blob whose locator was known.
 		if isPart && json.Unmarshal([]byte(found.Text), part) == nil && isAnchor[part.Anchor] {
@@ -306,7 +315,8 @@ func (u *User) readParts(ctx context.Context, upload uint64) (parts []*Part, ent
 		}
 		return true, nil
 	})
-	return parts, entries, err
+	slices.SortFunc(parts, func(a, b *Part) int { return cmp.Or(cmp.Compare(a.Number, b.Number), cmp.Compare(b.named, a.named)) })
+	return slices.CompactFunc(parts, func(a, b *Part) bool { return a.Number == b.Number }), entries, err
 }
 
 // Abort ends the upload.

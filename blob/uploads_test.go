@@ -1,5 +1,3 @@
-//go:build known
-
 package blob_test
 
 import (
