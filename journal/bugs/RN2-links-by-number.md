@@ -21,4 +21,6 @@ The script that ran a whole cell depended on the machine. On 4 cores it ejected 
 
 ## What is left
 
-With all four variants on rules 8, the script ran once on four cores of a busy machine. `pagelog` kept its seat, but `lsm` was overtaken, and the control passed. Its tests count only four reads for each such call, so the cause is not known. The row stays.
+With all four variants on rules 8, the script ran once on four cores of a busy machine. `pagelog` kept its seat, but `lsm` was overtaken, and the control passed. It looked through hundreds of unsorted new keys for each call, and mending that [nearly halved its cost](../variant-lsm.md#calls-by-number-beside-many-new-links). `TestOrderMergesItsRuns` counts them.
+
+In three runs since, on three cores of a machine with five times as many busy threads as cores, `lsm` kept its seat, and `btree` was overtaken once. The row stays.
