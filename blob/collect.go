@@ -408,6 +408,7 @@ func (k *collector) checkRoom(ctx context.Context) error {
 	if err == nil && isCrowded() {
 		err = k.spareTrashed(ctx, true)
 	}
+	k.forgetSpared()
 	k.result.More = isCrowded()
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"ledgerline/client"
 )
@@ -54,12 +55,26 @@ func OtherAddress(ctx context.Context, c *client.Client, where string) (string, 
 
 func otherAddress(where, assigned string) string {
 	where = withoutLastSlash(where)
-	opened, _ := os.Stat(where) // a bucket is the same file as nothing
-	named, _ := os.Stat(assigned)
-	if where == withoutLastSlash(assigned) || os.SameFile(opened, named) {
+	if where == withoutLastSlash(assigned) || isSameFolder(where, assigned) {
 		return ""
 	}
 	return where
+}
+
+// isSameFolder does not wait long, since either may be on a share that hangs.
+func isSameFolder(a, b string) bool {
+	isSame := make(chan bool, 1)
+	go func() {
+		first, _ := os.Stat(a) // a bucket is the same file as nothing
+		second, _ := os.Stat(b)
+		isSame <- os.SameFile(first, second)
+	}()
+	select {
+	case is := <-isSame:
+		return is
+	case <-time.After(stallTime / 6):
+		return false
+	}
 }
 
 func withoutLastSlash(address string) string { return cmp.Or(strings.TrimRight(address, "/"), address) }

@@ -62,6 +62,9 @@ func TestCallsOnAShareThatHangsEndAndWorkAgainLater(t *testing.T) {
 			t.Errorf("%s gave %v", name, err)
 		}
 	}
+	if inside := filepath.Join(point, "e"); otherAddress(inside, served) != inside || !errors.Is(share.find(ctx, "blob"), errShareHangs) {
+		t.Error("comparing two addresses waited for the share")
+	}
 	resume()
 	gatewaytest.Eventually(t, "it is read again", func() bool { return share.getRange(ctx, "blob", buffer, 0) == nil && string(buffer) == "text" })
 	gatewaytest.Must(0, errors.Join(os.Mkdir(filepath.Join(served, "e"), 0o700), os.WriteFile(filepath.Join(served, "e/blob"), nil, 0o400)))

@@ -31,6 +31,18 @@ func (k *collector) learnEnding(t *meta.Trashed) {
 	}
 }
 
+// forgetSpared drops the files that have no blob in the garbage any more.
+func (k *collector) forgetSpared() {
+	gone := map[uint64]ending{}
+	for name := range k.garbage {
+		o, _ := parseName(name)
+		if e, isGone := k.gone[o.inode]; isGone {
+			gone[o.inode] = e
+		}
+	}
+	k.gone = gone
+}
+
 // spareUnrecorded takes from the garbage what a record may yet name. It follows a reading of the whole trash.
 func (k *collector) spareUnrecorded(ctx context.Context) error {
 	gauges, err := trashGauges(ctx, k.admin) // a record may have lapsed ahead of that reading

@@ -481,3 +481,40 @@ These are d24372c8, which the next commit takes back. The figures are for `rearr
 | A scan prefetches its page's delta | 45.9, 47.4 | 45.7, 47.2 | |
 
 Not tried, at an estimated 2% each: leaving out a pass that only confirms absences, and filing no births for the tables that nobody is scanning. A listing still costs about 60 µs, and a fifth of the variant's time on `rearrange`.
+
+## Without rules 7
+
+The store is always lazy. One that was left eager is still read, and its next manifest has the newer format. `store/testdata/eager` was written by the last commit that could.
+A new segment now says that it includes every journal before it, so the log no longer follows the journal's end.
+
+## At size
+
+`BenchmarkAtSize` fills a store alone, with 256 MiB or 20 bytes a file, on two cores of a very crowded machine and in a file system in memory. Each figure is from one run, and only the counts and sizes are steady.
+Memory is the live heap in MiB. The resync has pieces of 500 files in any order, and a flush after every four. The absence has checkpoints of 20,000 new files with no pause. Opening follows a `Close`, so it replays nothing.
+
+| Million files | After | Files: before; now | Heap: most; at rest | Opening: seconds; most; at rest |
+|---|---|---|---|---|
+| 1 | an import | 23; 22 | 33; 22 | 0.3; 8; 6 |
+| | a resync | **502**; 95 | 9; 7 | 0.3; 25; 6 |
+| | an absence | 42; 27 | 82; 17 | 0.1; 12; 6 |
+| 10 | an import | 86; 86 | 52; 42 | 0.6; 51; 24 |
+| | a resync | **5,003**; 85 | 33; 28 | 2.8; 45; 25 |
+| | an absence | 119; 86 | 99; 32 | 1.3; 51; 24 |
+| | changes to a quarter of the files | 96; 84 | 141; 131 | 0.4; 74; 28 |
+| 100 | an import | 157 | 262; 229 | 2.0; 428; 207 |
+| | an absence | 185 | 354; 226 | 2.2; 422; 206 |
+
+Those times are at idle priority. With cores of its own, the earlier commit opened 10 million files in 0.2 s.
+The index takes 2.2 bytes a file, and `Open` needs twice that, or three times after scattered changes, since it holds the tables of contents beside the index. By proportion, 2 billion files in one store take 4.4 GB and need 9 to 15 GB to open, which is within the 20 bytes a file that were given.
+
+Two things would not have reached 200 GB: [one page's delta](bugs/VAR4-pagelog-kept-its-buffers.md) and [the number of segments](bugs/VAR4b-pagelog-never-joined-small-segments.md).
+Rewriting a large delta in pieces was weighed against making `Apply` wait. A page must have all of a frame's changes or none, so every piece would have had to be installed at once, and that was not built.
+
+`BenchmarkFirstListing` lists a directory whose files have just been removed. The time follows the removals since the last checkpoint, and not their whole number. The second listing took under 0.03 ms.
+
+| Removed | A checkpoint after every 30,000 | After every 300,000 |
+|---|---|---|
+| 300,000 | 5.8 ms | 131 ms |
+| 3 million | 7.9 ms | 104 ms |
+
+While the disk stalls, the deletions that wait in deltas come on top of that, up to a quarter of the memory. That was not measured.

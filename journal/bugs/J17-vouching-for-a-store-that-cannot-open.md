@@ -22,4 +22,4 @@ A few `stat`s for each checkpoint, which were not timed. A file of the right siz
 
 ## Attacked
 
-Under load, pagelog notices a replaced file too late (RN1, a known issue). Halved files and older copies were noticed by all four, and new times, modes and links raised no alarm.
+Under load, pagelog noticed a replaced file too late ([RN1](RN1-a-manifest-listed-what-a-copy-lacked.md)). Halved files and older copies were noticed by all four, and new times, modes and links raised no alarm.

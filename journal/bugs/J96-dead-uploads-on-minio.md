@@ -1,4 +1,4 @@
-# J96: on MinIO, `collect` leaves unfinished uploads (open)
+# J96: on MinIO, `collect` leaves unfinished uploads
 
 **Found by** an independent reading of the manual, the journal and the code of 5b613b91.
 
@@ -7,9 +7,10 @@ With a pretend bucket that does the same, `collect` succeeds and leaves a dead u
 
 **Cause.** `collect` asks for the uploads beneath the cluster's folder.
 
-**Why it is open.** It could ask with no prefix. But that lists everybody's uploads in a shared bucket, and it is not known whether MinIO's answer is whole after a restart or with several servers. That was not tried. Only room is lost.
+**Fix.** If it is shown none there, it asks with no prefix, and takes only its own. That lists everybody's uploads in a shared bucket, and a refusal of it is ignored.
+Whether MinIO's answer is whole after a restart or with several servers was not tried.
 
 **The rest of the suspicion is no bug.** `collect` spares the blobs from before an import, a `recover` or an `admit`, since another history may need them. [STORE.md](../../docs/operating/STORE.md#collection) promises just that,
 and `blob.TestWhatACellHasForgottenIsSparedWhoeverLooksAndWhen` and `TestWhatACloneStillPointsAtIsSpared` demand it for other histories.
 
-**Test.** `blob.TestDeadUploadsAreAbortedInABucketThatListsNoneByFolder`, which is expected to fail.
+**Test.** `blob.TestDeadUploadsAreAbortedInABucketThatListsNoneByFolder`.
