@@ -67,3 +67,7 @@ Separate machines were not tried. Nor were thousands of connections, but for one
   What makes it stall is not known. We suspected the discards that follow a fill, but one stall of 40 ms came with almost none, and 140 MB a second of them caused no stall in another run.
   Five runs traced every request to the device, and none met a stall on a quiet host. So the stores' pacing is neither shown nor ruled out as a cause.
 - **After a kill, `ingest` takes 23 or 24 cores** for some seconds, for the successor, the replays and the store that opens again. A second's p99 is then 20 to 45.
+
+## `rearrange`, against 0.7.0
+
+With the seeds 9311 to 9313, run alternately on 32 quiet cores, the worst windows were ∞ (7,396 refused), 295 and 389 ms. Those of 0.7.0 were 614, ∞ and 489. The refusals were not traced.

@@ -241,3 +241,9 @@ So the test's scene had two stalls in a row, and the request had waited through 
 
 Sending the leader's headway as soon as a halt begins gained 5 ms, and was left out. To count from the oldest entry that is owed would make two hiccups of a sound leader cost an election.
 The test keeps its scene, limit and seeds. Where such a sync is under way, it counts waits from the fault. A second reader proposed that, having found it less strict to put the fault off. Seed 36 above was not traced.
+
+## Rates on 68d39290
+
+The 660 tests of the class `timed` that had changed since 1270936f were repeated for 35 minutes, three times as crowded as in CI, beside other work at a load average near 200. Race builds count apart.
+Of 32,789 runs two failed. 209 tests had 100 runs and 429 had 20 or more, while the dearest had two. Both failures were the client's own faults on a slow machine, and are mended:
+[a search](bugs/FL3a-a-slow-search-left-siblings-with-a-dead-cell.md) and [a survey](bugs/FL3b-a-stall-of-a-second-failed-a-new-volume.md) that were given less time than their request had.
