@@ -49,11 +49,12 @@ func (in *invocation) survey(cmd *cobra.Command, account uint64) error {
 }
 
 // maxSurveys is how often the cell is copied. One is enough, unless a figure was wrong.
-const maxSurveys = 5
+const maxSurveys = 10
 
 // correctAccounts goes on until a copy shows a volume's figures to be right, and then corrects the root's, which
-// keep what a volume held while it was uncounted. The root's are checked again only if it has a limit.
+// keep what a volume held while it was uncounted. The root's are checked again only if it has a limit, or a difference was added.
 func (in *invocation) correctAccounts(account uint64, survey func() ([]backup.Account, error)) error {
+	own, ofRoot := corrector{invocation: in, dir: account}, corrector{invocation: in, dir: account&^meta.MaxNumber | meta.Root}
 	for range maxSurveys {
 		all, err := survey()
 		if err != nil {
@@ -66,12 +67,12 @@ func (in *invocation) correctAccounts(account uint64, survey func() ([]backup.Ac
 		case all[i].Straddled:
 			return cmp.Or(in.declareFull(account, all[i].TrueFiles), fmt.Errorf("%w: one of its files has a link outside it, %w", meta.CrossVolume, errUncounted))
 		case all[i].IsMiscounted():
-			err = in.correctAccount(account, all[i])
+			err = own.correct(all[i])
 		case !root.IsWrong():
 			return nil
 		default:
-			err = in.correctAccount(account&^meta.MaxNumber|meta.Root, root)
-			if root.FileLimit == 0 && root.ByteLimit == 0 {
+			err = ofRoot.correct(root)
+			if root.FileLimit == 0 && root.ByteLimit == 0 && !ofRoot.hasAdded {
 				return err
 			}
 		}
@@ -79,28 +80,7 @@ func (in *invocation) correctAccounts(account uint64, survey func() ([]backup.Ac
 			return err
 		}
 	}
-	return errors.New("the volume kept changing")
-}
-
-// correctAccount takes from an account's present figures what a count found to be too much. With a lost figure, or under
-// rules 8, that undoes any write between two requests. So only another count shows that a limit binds exactly.
-func (in *invocation) correctAccount(dir uint64, counted backup.Account) error {
-	now, err := in.usageOf(dir)
-	if err != nil {
-		return err
-	}
-	request := meta.Request{Op: meta.OpSetUsage, At: dir, Files: counted.TrueFiles, Size: counted.TrueBytes}
-	if !slices.ContainsFunc([]int64{now.Files, now.Bytes, counted.Files, counted.Bytes, int64(counted.TrueBytes)}, client.HasLostCount) {
-		relative := request
-		relative.Flags, relative.Start, relative.Length = meta.Relative, uint64(counted.Files), uint64(counted.Bytes)
-		_, err = in.session.Do(in.ctx, &relative)
-		if !errors.Is(err, client.ErrOlderRules) {
-			return err
-		}
-	}
-	request.Files, request.Size = corrected(now.Files, counted.Files, counted.TrueFiles), corrected(now.Bytes, counted.Bytes, counted.TrueBytes)
-	_, err = in.session.Do(in.ctx, &request)
-	return err
+	return errors.New("its figures kept changing; run it again when no other count is under way")
 }
 
 func (in *invocation) usageOf(dir uint64) (meta.Usage, error) {
@@ -109,15 +89,4 @@ func (in *invocation) usageOf(dir uint64) (meta.Usage, error) {
 		return meta.Usage{}, err
 	}
 	return reply.Usage, nil
-}
-
-// corrected returns the true value of a figure that has moved since it was counted. One that was lost has not moved.
-func corrected(now, then int64, counted uint64) uint64 {
-	switch {
-	case client.HasLostCount(now) || client.HasLostCount(then) || counted == meta.Uncounted:
-		return counted
-	case now >= then:
-		return addBytes(counted, uint64(now-then))
-	}
-	return counted - min(counted, uint64(then-now))
 }

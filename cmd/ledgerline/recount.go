@@ -10,7 +10,6 @@ import (
 
 	"ledgerline/client"
 	"ledgerline/client/walk"
-	"ledgerline/internal/tools/backup"
 	"ledgerline/meta"
 )
 
@@ -103,9 +102,14 @@ func (in *invocation) recount(path string) error {
 	return cmp.Or(in.declareFull(c.account, c.files), err)
 }
 
+func (in *invocation) setUsage(account, files, bytes uint64) error {
+	_, err := in.session.Do(in.ctx, &meta.Request{Op: meta.OpSetUsage, At: account, Files: files, Size: bytes})
+	return err
+}
+
 // declareFull ends the count of an account whose bytes cannot be counted.
 func (in *invocation) declareFull(account, files uint64) error {
-	_, err := in.session.Do(in.ctx, &meta.Request{Op: meta.OpSetUsage, At: account, Files: files, Size: meta.Uncounted})
+	err := in.setUsage(account, files, meta.Uncounted)
 	if err != nil {
 		return err
 	}
@@ -133,7 +137,7 @@ func (c *counter) provisionally() *meta.User { return &meta.User{UID: c.User().U
 
 // endOfFeed returns the cursor of the next event, and makes the feed if there is none.
 func (c *counter) endOfFeed() (uint64, error) {
-	reply, err := c.Do(c.ctx, &meta.Request{Op: meta.OpWatch, At: c.account, As: c.provisionally()})
+	reply, err := c.session.Do(c.ctx, &meta.Request{Op: meta.OpWatch, At: c.account, As: c.provisionally()})
 	if err != nil {
 		return 0, err
 	}
@@ -147,13 +151,9 @@ func (c *counter) countUntilQuiet() error {
 		if err != nil {
 			return err
 		}
-		then, err := c.usageOf(c.account)
-		if err != nil {
-			return err
-		}
 		changed, err := c.readFeed()
 		if err == nil && !changed {
-			err = c.correctAccount(c.account, backup.Account{Usage: then, TrueFiles: c.files, TrueBytes: c.bytes})
+			err = c.setUsage(c.account, c.files, c.bytes) // outright, since two counts at once would each add the difference
 			if err == nil {
 				changed, err = c.readFeed()
 			}

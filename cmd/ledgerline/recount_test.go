@@ -367,3 +367,31 @@ func TestARefusedCountLeavesTheOwnersFeed(t *testing.T) {
 		t.Errorf("the feed says %v", err)
 	}
 }
+
+// Another count, which has found the same, sends its correction just before each of this one's.
+func TestTwoCountsAtOnceCountNothingTwice(t *testing.T) {
+	for name, count := range map[string]func(r *quotaRig, volume uint64) error{
+		"by walks": func(r *quotaRig, _ uint64) error { return r.recount("/v") },
+		"by surveys": func(r *quotaRig, volume uint64) error {
+			return r.correctAccounts(volume, func() ([]backup.Account, error) {
+				return []backup.Account{{}, {Usage: must(r.usageOf(volume)), TrueFiles: 1, TrueBytes: 600}}, nil
+			})
+		},
+	} {
+		cell, c, s := startWithSession(t)
+		r := &quotaRig{&invocation{Client: c, ctx: t.Context(), session: s}, t}
+		volume := r.write(meta.Request{Op: meta.OpMkdir, Path: "v"})
+		r.write(meta.Request{Op: meta.OpCreate, Path: "v/f", Size: 600})
+		r.write(meta.Request{Op: meta.OpSetQuota, Path: "v"})
+		cell.BeforeEach(func(call *meta.Call) {
+			if twin := *call; call.Op == meta.OpSetUsage {
+				twin.Session, twin.ID, twin.Unanswered = 0, 0, 0
+				cell.Interpose(twin)
+			}
+		})
+		err := count(r, volume)
+		if usage := must(r.usageOf(volume)); err != nil || usage.Files != 1 || usage.Bytes != 600 {
+			t.Errorf("%s: %+v, %v", name, usage, err)
+		}
+	}
+}
