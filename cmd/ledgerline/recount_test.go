@@ -395,3 +395,19 @@ func TestTwoCountsAtOnceCountNothingTwice(t *testing.T) {
 		}
 	}
 }
+
+func TestACountOutlastsAWatchWhoseOutcomeIsUnknown(t *testing.T) {
+	cell, c, s := startWithSession(t)
+	r := &quotaRig{&invocation{Client: c, ctx: t.Context(), session: s}, t}
+	r.write(meta.Request{Op: meta.OpMkdir, Path: "v"})
+	r.write(meta.Request{Op: meta.OpCreate, Path: "v/f", Size: 600})
+	var isDoubted atomic.Bool
+	cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		if slices.ContainsFunc(calls, func(c meta.Call) bool { return c.Op == meta.OpWatch }) && !isDoubted.Swap(true) {
+			return gatewaytest.Doubted
+		}
+		return gatewaytest.Answered
+	})
+	r.limit("/v")
+	r.expectRoom("/v", 400)
+}
