@@ -219,6 +219,14 @@ func TestAStaleCopyOfTheFolderUndoesNoSetting(t *testing.T) {
 	if f.deployCommand("copy").Run() == nil {
 		t.Error("deploy took the copy for current")
 	}
+	watch := f.deployCommand("copy", "--watch")
+	f.must(watch.Start())
+	f.await("the watch to catch up", func(cell.Status) bool { return len(orders.EditsIn(f.path("etc", "a"))) > 1 })
+	f.must(watch.Process.Kill())
+	_ = watch.Wait()
+	if sent, err := cluster.Read(f.path("etc", "a", orders.LayoutName)); err != nil || sent.Cells[0].RatedLoad != 7000 {
+		t.Fatalf("the watch has undone the setting: %v", err)
+	}
 	f.must(f.deployCommand("copy", "--apply").Run())
 	expectRating(6000)
 }

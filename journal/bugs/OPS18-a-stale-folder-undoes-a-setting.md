@@ -24,6 +24,8 @@ So the warden decides. Each change of settings gets a random name in the file `e
 A warden notes the edits and settings that it last took. If its folder lacks one of those edits, it keeps the settings, and takes the rest of the folder. To refuse the whole folder would also refuse a corrected host, without which `deploy` cannot reach it.
 It writes the kept settings into the folder's layout, so that the file shows what runs. A plain `deploy` that then reaches it refuses, and `--apply` catches up.
 
+**Attacked.** `deploy --watch` in the stale copy caught up with the edits, and then sent its own settings (UA4). Every run now begins from the wardens' settings, and only `--apply` changes them.
+
 **What remains.** The word of it is in the warden's output and the next `deploy`, and not in `status`. A change that 0.7.0's `deploy` made has no name, and so no protection. A machine that is set up anew from the stale copy has nothing to compare it with.
 
 ## Test

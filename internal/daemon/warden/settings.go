@@ -46,6 +46,17 @@ func (n SettingsNote) Differs(l *cluster.Layout) bool {
 	})
 }
 
+// Over returns a copy of a layout that has the noted settings.
+func (n SettingsNote) Over(l *cluster.Layout) *cluster.Layout {
+	l = l.Clone()
+	for name, noted := range n.Cells {
+		if c := l.Cell(name); c != nil {
+			c.RatedLoad, c.ExecutorMemory, c.RotateEvery = noted.RatedLoad, noted.ExecutorMemory, noted.RotateEvery
+		}
+	}
+	return l
+}
+
 // SettingsOf returns a note of a layout's.
 func SettingsOf(l *cluster.Layout, edits Edits) SettingsNote {
 	note := SettingsNote{edits, map[string]Settings{}}
@@ -75,12 +86,7 @@ func (w *Warden) Settle(l *cluster.Layout, edits Edits) *cluster.Layout {
 			w.log.Error("cannot note the settings", "error", err)
 		}
 	case noted.Differs(l):
-		l = l.Clone()
-		for name, kept := range noted.Cells {
-			if c := l.Cell(name); c != nil {
-				c.RatedLoad, c.ExecutorMemory, c.RotateEvery = kept.RatedLoad, kept.ExecutorMemory, kept.RotateEvery
-			}
-		}
+		return noted.Over(l)
 	}
 	return l
 }

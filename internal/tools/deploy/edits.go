@@ -18,21 +18,16 @@ func (f Folder) noteEdit(next *cluster.Layout) error {
 	return f.addEdits(rand.Text())
 }
 
-// catchUpWithEdits lets the folder's settings follow those that the wardens use. If they differ, that is itself an edit.
-func (f Folder) catchUpWithEdits(s *Survey, own *cluster.Layout) error {
-	var lacking warden.Edits
-	for _, answer := range s.answers {
-		if inUse := answer.Settings; !s.edits.HasAll(inUse.Edits) {
-			if len(lacking) == 0 && inUse.Differs(own) {
-				lacking = append(lacking, rand.Text())
-			}
-			lacking = append(lacking, inUse.Edits...)
-		}
+// catchUpWithEdits lets a layout follow the settings that the wardens use. If it has others, that is itself an edit.
+func (f Folder) catchUpWithEdits(s *Survey, next *cluster.Layout) (wasBehind bool, err error) {
+	inUse := s.missedSettings()
+	if inUse.Edits == nil {
+		return false, nil
 	}
-	if len(lacking) == 0 {
-		return nil
+	if inUse.Differs(next) {
+		inUse.Edits = append(inUse.Edits, rand.Text())
 	}
-	return f.addEdits(lacking...)
+	return true, f.addEdits(inUse.Edits...)
 }
 
 func (f Folder) addEdits(more ...string) error {
@@ -41,11 +36,16 @@ func (f Folder) addEdits(more ...string) error {
 	return orders.WriteEdits(string(f), slices.Compact(edits))
 }
 
-func (s *Survey) lacksEdits() bool {
+// missedSettings returns the latest of the wardens' settings that descend from an edit which the folder lacks, with all such edits.
+func (s *Survey) missedSettings() (missed warden.SettingsNote) {
+	most := 0
 	for _, answer := range s.answers {
-		if !s.edits.HasAll(answer.Settings.Edits) {
-			return true
+		if inUse := answer.Settings; !s.edits.HasAll(inUse.Edits) {
+			missed.Edits = append(missed.Edits, inUse.Edits...)
+			if len(inUse.Edits) > most {
+				missed.Cells, most = inUse.Cells, len(inUse.Edits)
+			}
 		}
 	}
-	return false
+	return missed
 }

@@ -43,7 +43,7 @@ func (f Folder) surveyNewest(ctx context.Context, l *cluster.Layout) (*Survey, e
 // InForce returns the surveyed layout with every node where its cell has committed it, and
 // tells of each step that this withdraws. The survey then covers the machines of that layout.
 func (s *Survey) InForce(ctx context.Context, out io.Writer) *cluster.Layout {
-	l := s.layout.Clone()
+	l := s.missedSettings().Over(s.layout)
 	for s.isUnsent(l.Cells[len(l.Cells)-1].Name) {
 		l.Cells = l.Cells[:len(l.Cells)-1]
 	}
@@ -115,7 +115,7 @@ func (s *Survey) overtaken(l *cluster.Layout, c *cluster.Cell) bool {
 // IsStale reports whether another copy of the folder has changed the cluster in a way that the surveyed layout lacks.
 func (s *Survey) IsStale() bool {
 	own := s.layout
-	return s.lacksEdits() || slices.ContainsFunc(own.Cells, func(c cluster.Cell) bool { return s.overtaken(own, &c) }) ||
+	return s.missedSettings().Edits != nil || slices.ContainsFunc(own.Cells, func(c cluster.Cell) bool { return s.overtaken(own, &c) }) ||
 		slices.ContainsFunc(s.otherLayouts(), func(l *cluster.Layout) bool {
 			// A rotation of the keys keeps the serial, so another signature shows nothing.
 			return l.Serial > own.Serial || len(l.Cells) > len(own.Cells) || l.Serial == own.Serial && !slices.Equal(l.Machines, own.Machines)

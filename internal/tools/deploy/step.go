@@ -104,10 +104,6 @@ func (r *run) look(ctx context.Context) error {
 	if s.IsEmpty() {
 		return obstacle{fmt.Errorf("no warden answers: start them, or open their port (%w)", s.failures[s.layout.Machines[0].Name]), startPatience}
 	}
-	err = r.folder.catchUpWithEdits(s, own)
-	if err != nil {
-		return err
-	}
 	s.isBeingSent = bytes.Equal(s.layout.Signature, r.written)
 	r.layout = s.InForce(ctx, r.out)
 	series := s.authority.Trust().Series
@@ -142,7 +138,11 @@ func (r *run) publish(ctx context.Context, plan *planner.Plan, layout *cluster.L
 		layout.Serial = highest + 1
 		layout.Sign(s.authority)
 	}
-	if !bytes.Equal(layout.Signature, r.written) {
+	wasBehind, err := r.folder.catchUpWithEdits(s, layout)
+	if err != nil {
+		return err
+	}
+	if wasBehind || !bytes.Equal(layout.Signature, r.written) {
 		err := r.folder.Write(layout)
 		if err != nil {
 			return err
