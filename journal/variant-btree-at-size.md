@@ -12,7 +12,7 @@ Each figure is from one run, in memory and on a machine with a load of 100 to 19
 | 10 million, 256 MiB | 69, 68, 106, 88 | 0.4 to 0.5 | 7 ms |
 | 40 million, 1 GiB | 186, 201, 389, 344 | 1.8 to 2.1 | 2.5 ms |
 
-The process had 12 descriptors throughout. The memory before is [VAR3](bugs/VAR3-btree-kept-written-buffers.md).
+The process had 12 descriptors throughout. The memory before is [VAR3](bugs/VAR3-btree-kept-written-buffers.md), and the other rows have only the first of its fixes.
 A branch that is mostly deletions is drained at once, so the store's part of the first listing does not follow their number. That is a scan of the store; the machine's overlay was not measured.
 
 ## A million branches

@@ -9,6 +9,13 @@ A grafted branch also kept alive the whole batch of which it had a part.
 
 **Fix.** A branch that leaves is taken off both, and a graft copies its part. [The measurements](../variant-btree-at-size.md).
 
-**Cost.** One more copy of a resync's records.
+That mended the import, but the script still held 481 MiB, in its removals. Their records in the trash ascend, but each batch overlaps the last, so none was grafted. They piled up in one buffer behind its own drain, which copied it twice.
 
-**Test.** `store.TestABranchThatHasSplitIsNotKept` and `TestAGraftDoesNotKeepItsWholeBatch`.
+| Change | The script's most memory, MiB |
+|---|---|
+| The end of a batch is grafted too, a buffer may have a quarter of the limit, and [the host keeps fewer checkpoints](large-checkpoints-piled-up.md) | 272 to 331, and an ejection in one run of three |
+| Packing a large record allocates nothing, and a small cache takes none | 246 to 249, and no ejection in five runs |
+
+**Cost.** One more copy of a resync's records. `btree` still takes a quarter more processor time than `isam` for this load.
+
+**Test.** `store.TestABranchThatHasSplitIsNotKept`, `TestAGraftDoesNotKeepItsWholeBatch` and `TestAscendingBatchesThatOverlapDoNotPileUpBehindADrain`.

@@ -47,6 +47,9 @@ func ShrinkPause(surplus int) node.Ticks {
 // stepsPerFilling is in how many steps a new file is filled with zeros, ahead of its records.
 const stepsPerFilling = 32
 
+// keptBufferBytes is more than the usual writes need. One large checkpoint would otherwise cost twice its size for good.
+const keptBufferBytes = 32 << 20
+
 // Location is where a record lies.
 type Location struct {
 	Segment uint64
@@ -154,6 +157,9 @@ func (l *Log) Write() error {
 	_, l.failure = s.file.WriteAt(l.buffer, start)
 	s.filled = max(s.filled, start+int64(len(l.buffer)))
 	l.buffer = l.buffer[:0]
+	if cap(l.buffer)+cap(l.packed) > keptBufferBytes {
+		l.buffer, l.packed = nil, nil
+	}
 	return l.failure
 }
 

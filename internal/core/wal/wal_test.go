@@ -349,3 +349,17 @@ func TestALogOfTheFirstFormatIsReadAndContinued(t *testing.T) {
 		t.Errorf("found %q", found)
 	}
 }
+
+func TestOneLargeRecordDoesNotStayInMemory(t *testing.T) {
+	u := newUser(t)
+	err := u.open()
+	if err == nil {
+		_, err = u.log.Append(make([]byte, keptBufferBytes))
+	}
+	if err = errors.Join(err, u.log.Write()); err != nil {
+		t.Fatal(err)
+	}
+	if kept := cap(u.log.buffer) + cap(u.log.packed); kept > keptBufferBytes {
+		t.Errorf("the log keeps %d bytes", kept)
+	}
+}
