@@ -34,10 +34,11 @@ func TestHandlesWithinTheQuotasFitTheSmallestExecutor(t *testing.T) {
 	c := startCellOfUsers(t, slices.Concat(smallCell, []string{"--executor-memory", "256MiB"})...)
 	status, err := c.Await(patientContext(t), cell.Status.Whole)
 	setUp(t, err)
-	c.admin.do(meta.Request{Op: meta.OpCreate, Path: "f"})
+	c.admin.do(meta.Request{Op: meta.OpCreate, Path: "f", Mode: 0o644})
 	var sessions []uint64
+	as := &meta.User{UID: 1000, GID: 1000}
 	open := func(i int) meta.Request {
-		return meta.Request{Op: meta.OpOpen, Session: sessions[len(sessions)-1], ID: uint64(i + 1), Path: "f", Access: meta.Read, LeaseMode: meta.Shared, TTL: meta.MaxTTLMillis}
+		return meta.Request{Op: meta.OpOpen, Session: sessions[len(sessions)-1], ID: uint64(i + 1), Path: "f", Access: meta.Read, LeaseMode: meta.Shared, TTL: meta.MaxTTLMillis, As: as}
 	}
 	var refused atomic.Bool
 	untilRefused := func(r *meta.Request, done func(*meta.Reply, error)) {
@@ -49,10 +50,19 @@ func TestHandlesWithinTheQuotasFitTheSmallestExecutor(t *testing.T) {
 			done(reply, err)
 		})
 	}
-	for handles := batch; handles < meta.MaxHandles && !refused.Load(); handles += batch {
-		sessions = append(sessions, c.admin.do(meta.Request{Op: meta.OpOpenSession, TTL: meta.MaxTTLMillis}).Session)
-		setUp(t, sendPipelined(patientContext(t), untilRefused, batch, 500, open))
-		expectSmallestMemory(t, status, handles, "handles with leases")
+	fill := func() {
+		refused.Store(false)
+		for !refused.Load() {
+			sessions = append(sessions, c.admin.do(meta.Request{Op: meta.OpOpenSession, TTL: meta.MaxTTLMillis}).Session)
+			setUp(t, sendPipelined(patientContext(t), untilRefused, batch, 500, open))
+			expectSmallestMemory(t, status, len(sessions)*batch, "handles with leases")
+		}
+	}
+	fill()
+	as = nil
+	forUsers := len(sessions)
+	if fill(); len(sessions) == forUsers+1 {
+		t.Error("a user's handles have left an operator none")
 	}
 	isShort := func() bool { return strings.Contains(strings.Join(c.Status().Alarms, " "), "short of memory") }
 	if !holdsWithin(time.Minute, isShort) {

@@ -9,6 +9,7 @@ No executor ran out of memory, since its hard limit is three times its memory an
 
 **Fix.** An executor has memory for one session, handle or lease for each KiB. The host counts them in its store, as often as the changes since could have brought it an eighth over that, and says in its status when there are too many.
 While two variants say so, gateways refuse new ones as `OVERLOADED`, as they do for full disks. From 3.3 GiB on nothing is counted.
+The first fix refused operators at the same number, and independent testing had ten users lock root out. Operators now have as many again.
 
 | Rejected by argument | Why |
 |---|---|
@@ -16,7 +17,7 @@ While two variants say so, gateways refuse new ones as `OVERLOADED`, as they do 
 | Going by the executors' heaps | One user's large writes would then have everybody's opens refused. |
 | A higher least memory | Small cells would not start. |
 
-**Cost.** A cell with executors of 256 MiB holds about 260,000 in all, and with 2 GiB two million. `Status.short_of_memory` and the cause 7 are new. A gateway of 0.7.0 refuses nothing.
+**Cost.** A cell with executors of 256 MiB holds about 260,000 for users, and with 2 GiB two million. `Status.short_of_memory`, `out_of_memory` and the cause 7 are new. A gateway of 0.7.0 refuses nothing.
 
 **What is open.** Retry records. To refuse them is to refuse every write in a session, and it is by such writes that clients give the earlier ones up.
 

@@ -17,6 +17,8 @@ Half of that disk was logs with their spare files.
 | One removal for each record that is dropped | The engines' garbage would still grow, and each gateway would have its own count. |
 | Giving the logs' spare files back when the disk is short | Users would fill that room before the removal needs it. |
 
-**Cost.** The way out can need `ledgerline rebuild`. `Process.all_but_full` is new, and 0.7.0 neither sets nor heeds it.
+Independent testing followed that advice in a cell with no standbys. The old store could be neither deleted nor set aside, so the seat stayed empty. Such a rebuild is now refused (`control.TestNoRebuildIsOrderedThatAShortDiskWouldHoldUp`).
+
+**Cost.** The way out can need `ledgerline rebuild`, or in a cell with no standbys a larger disk. `Process.all_but_full` is new, and 0.7.0 neither sets nor heeds it.
 
 **Test.** `test.TestRemovalsLeaveRoomToDropTheTrash`, `wire.TestRemovalsStopOnlyIfUnderTwoVariantsHaveRoom` and `store.TestAStoreInUseGivesBackTheRoomOfWhatIsDeleted`.

@@ -13,7 +13,8 @@ import (
 const (
 	holdingTables = "hkls"
 	mostHoldings  = meta.MaxHandles + meta.MaxCacheLeases + meta.MaxLeases + meta.MaxSessions
-	// memoryPerHolding leaves them about a quarter of the memory.
+	// memoryPerHolding leaves users' about a quarter of the memory. Operators may add as many again, since the
+	// rules keep some of each table for them, and users can pass their limit before the gateways hear of it.
 	memoryPerHolding = 1 << 10
 	// A count waits for at least one change in recountParts of the limit, so it costs a few reads for each change.
 	// While there are too many, one is also made every recountCheckpoints.
@@ -21,7 +22,7 @@ const (
 	recountCheckpoints = 32
 )
 
-// holdings belongs to the storing worker.
+// holdings is a count of them.
 type holdings struct {
 	// limit is 0 if there is none.
 	limit int
@@ -29,7 +30,8 @@ type holdings struct {
 	counted, slack int
 }
 
-func (h *holdings) areTooMany() bool { return h.counted > h.limit }
+// exceed reports whether there are more than so many times the limit.
+func (h *holdings) exceed(times int) bool { return h.counted > times*h.limit }
 
 // follow is given each checkpoint that a whole store has taken.
 func (h *holdings) follow(store variant.Store, number uint64, changes record.Batch) (err error) {
@@ -41,14 +43,14 @@ func (h *holdings) follow(store variant.Store, number uint64, changes record.Bat
 			h.slack--
 		}
 	}
-	if h.slack > 0 && (!h.areTooMany() || number%recountCheckpoints != 0) {
+	if h.slack > 0 && (!h.exceed(1) || number%recountCheckpoints != 0) {
 		return nil
 	}
 	h.counted = 0
 	for i := 0; i < len(holdingTables) && err == nil; i++ {
 		err = store.Scan([]byte{holdingTables[i]}, []byte{holdingTables[i] + 1}, func(_, _ []byte) bool {
 			h.counted++
-			return !h.areTooMany()
+			return !h.exceed(2)
 		})
 	}
 	h.slack = max(h.limit-h.counted, h.limit/recountParts)

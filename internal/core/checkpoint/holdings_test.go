@@ -32,6 +32,15 @@ func TestAnExecutorSaysWhileItHasTooManyHoldings(t *testing.T) {
 	expect(false, "at its limit")
 	change(limit, limit+limit/8, false)
 	expect(true, "an eighth over its limit")
+	change(limit+limit/8, 2*limit, false)
+	if e.status().OutOfMemory {
+		t.Fatal("it has no memory left for operators")
+	}
+	change(2*limit, 2*limit+limit/8, false)
+	if !e.status().OutOfMemory {
+		t.Fatal("operators may add any number")
+	}
+	change(limit+limit/8, 2*limit+limit/8, true)
 	c.cutPower(e)
 	c.churn(2)
 	expect(true, "after a restart")

@@ -88,8 +88,8 @@ type Manager struct {
 	oldest, tornUntil uint64
 	// replayed is the last checkpoint that it was given again then.
 	replayed uint64
-	// holdsTooMuch is what the storing worker last said of the holdings.
-	holdsTooMuch bool
+	// lastHoldings is a copy of the storing worker's.
+	lastHoldings holdings
 	// auditAfter is the last checkpoint that was certified before it was whole.
 	auditAfter uint64
 
@@ -186,7 +186,7 @@ func (mgr *Manager) Describe(s *wire.Status) {
 	case mgr.whole():
 		s.Phase = wire.Status_WHOLE
 		s.Durability = mgr.stateDurability()
-		s.ShortOfMemory = mgr.holdsTooMuch
+		s.ShortOfMemory, s.OutOfMemory = mgr.lastHoldings.exceed(1), mgr.lastHoldings.exceed(2)
 	case mgr.resync != nil:
 		s.Phase, s.Progress = wire.Status_REBUILDING, mgr.resync.progress(mgr.ticks)
 		s.AwaitsFellow = mgr.resync.awaitsFellow(mgr.ticks)
@@ -384,7 +384,8 @@ func (mgr *Manager) apply(c *wire.Certificate, changes record.Batch) {
 	changes = without(changes, mgr.resync.missing())
 	audit := c.Audit != nil && mgr.whole() && c.Number > mgr.auditAfter && (mgr.executing || c.Number+staleAudit > mgr.view.GetCertified())
 	leastMark := max(mgr.leastMarkAt(c.Number), mgr.overdueMarkAt(c))
-	isWhole, holdsTooMuch := mgr.whole(), false
+	isWhole := mgr.whole()
+	var counted holdings
 	var oldest uint64
 	var digest *wire.Statement
 	mgr.onStore(func() (err error) {
@@ -393,7 +394,7 @@ func (mgr *Manager) apply(c *wire.Certificate, changes record.Batch) {
 		}
 		if err == nil && isWhole {
 			err = mgr.holdings.follow(mgr.store, c.Number, changes)
-			holdsTooMuch = mgr.holdings.areTooMany()
+			counted = mgr.holdings
 		}
 		oldest, _ = mgr.store.Marks()
 		if err == nil && oldest < leastMark {
@@ -408,7 +409,7 @@ func (mgr *Manager) apply(c *wire.Certificate, changes record.Batch) {
 		if !mgr.whole() {
 			mgr.auditAfter = mgr.certified
 		}
-		mgr.applied, mgr.oldest, mgr.holdsTooMuch = c.Number, oldest, holdsTooMuch
+		mgr.applied, mgr.oldest, mgr.lastHoldings = c.Number, oldest, counted
 		mgr.setOffChain(false)
 		mgr.uncache()
 		mgr.Applied(c)

@@ -9,12 +9,12 @@ import (
 )
 
 // room is what the last view said of the cell's disks and memory.
-type room struct{ short, nearlyFull, allButFull, shortOfMemory bool }
+type room struct{ short, nearlyFull, allButFull, shortOfMemory, outOfMemory bool }
 
 func roomIn(view *wire.View) room {
 	return room{
 		short: len(view.ShortOfSpace()) > 0, nearlyFull: len(view.NearlyFull()) > 0,
-		allButFull: view.IsAllButFull(), shortOfMemory: len(view.ShortOfMemory()) > 0,
+		allButFull: view.IsAllButFull(), shortOfMemory: len(view.ShortOfMemory()) > 0, outOfMemory: len(view.OutOfMemory()) > 0,
 	}
 }
 
@@ -23,10 +23,14 @@ func (room room) refusal(who *Conn, r voter.Request) *meta.Refusal {
 	switch {
 	case !room.allows(who, r):
 		return &disksFull
-	case room.shortOfMemory && addsHolding(who, r):
+	case room.shortOfMemory && addsHolding(who, r) && (room.outOfMemory || !isOperators(who, who.RequestIn(r))):
 		return &memoryFull
 	}
 	return nil
+}
+
+func isOperators(who *Conn, r *meta.Request) bool {
+	return who.caller.Admin && (r.As == nil || r.As.UID == 0)
 }
 
 // addsHolding leaves out an administrator's sessions, which her commands need.
@@ -49,7 +53,7 @@ func (room room) allows(who *Conn, r voter.Request) bool {
 		return true
 	}
 	request := who.RequestIn(r)
-	if who.caller.Admin && (request.As == nil || request.As.UID == 0) {
+	if isOperators(who, request) {
 		removes := r.Op == meta.OpUnlink || r.Op == meta.OpRmdir
 		return !(room.nearlyFull && fills(request) || room.allButFull && removes)
 	}

@@ -26,9 +26,14 @@ func (v *View) IsAllButFull() bool {
 	return len(roomy) < 2 && len(v.lacking(func(m *Member) bool { return m.Process.GetAllButFull() })) > 0
 }
 
-// ShortOfMemory returns the executors that have too many sessions, handles and leases, if the cell must grant no more for them.
+// ShortOfMemory returns the executors that have too many sessions, handles and leases, if the cell must grant users no more.
 func (v *View) ShortOfMemory() []string {
 	return v.lacking(func(m *Member) bool { return m.Status.GetShortOfMemory() })
+}
+
+// OutOfMemory is ShortOfMemory for operators.
+func (v *View) OutOfMemory() []string {
+	return v.lacking(func(m *Member) bool { return m.Status.GetOutOfMemory() })
 }
 
 // lacking returns nothing for what the cell can do without: one variant, which may be lying, one monitor, or one machine of several.

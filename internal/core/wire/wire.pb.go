@@ -5854,8 +5854,9 @@ type Status struct {
 	OffChain bool `protobuf:"varint,72,opt,name=off_chain,json=offChain,proto3" json:"off_chain,omitempty"`
 	// Its resync waits for another copy, since too few vouch for a range.
 	AwaitsFellow bool `protobuf:"varint,360,opt,name=awaits_fellow,json=awaitsFellow,proto3" json:"awaits_fellow,omitempty"`
-	// Its store has more sessions, handles and leases than it has memory for.
+	// Its store has more sessions, handles and leases than it has memory for users', or for operators' too.
 	ShortOfMemory bool `protobuf:"varint,2265,opt,name=short_of_memory,json=shortOfMemory,proto3" json:"short_of_memory,omitempty"`
+	OutOfMemory   bool `protobuf:"varint,2267,opt,name=out_of_memory,json=outOfMemory,proto3" json:"out_of_memory,omitempty"`
 	// Present from its start until its store has been opened and mended.
 	Opening *Opening `protobuf:"bytes,930,opt,name=opening,proto3" json:"opening,omitempty"`
 	// It can serve the checkpoints after this one.
@@ -5950,6 +5951,13 @@ func (x *Status) GetAwaitsFellow() bool {
 func (x *Status) GetShortOfMemory() bool {
 	if x != nil {
 		return x.ShortOfMemory
+	}
+	return false
+}
+
+func (x *Status) GetOutOfMemory() bool {
+	if x != nil {
+		return x.OutOfMemory
 	}
 	return false
 }
@@ -9731,7 +9739,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"statements\x18\x01 \x03(\v2\x1a.ledgerline.wire.StatementR\n" +
 	"statements\x122\n" +
 	"\x06belied\x18\x02 \x01(\v2\x1a.ledgerline.wire.StatementR\x06belied\x124\n" +
-	"\x05range\x18\xe6\x01 \x01(\v2\x1d.ledgerline.wire.RangeRequestR\x05range\"\xfd\x05\n" +
+	"\x05range\x18\xe6\x01 \x01(\v2\x1d.ledgerline.wire.RangeRequestR\x05range\"\xa2\x06\n" +
 	"\x06Status\x123\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x1d.ledgerline.wire.Status.PhaseR\x05phase\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12:\n" +
@@ -9741,7 +9749,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\bstranded\x18G \x01(\bR\bstranded\x12\x1b\n" +
 	"\toff_chain\x18H \x01(\bR\boffChain\x12$\n" +
 	"\rawaits_fellow\x18\xe8\x02 \x01(\bR\fawaitsFellow\x12'\n" +
-	"\x0fshort_of_memory\x18\xd9\x11 \x01(\bR\rshortOfMemory\x123\n" +
+	"\x0fshort_of_memory\x18\xd9\x11 \x01(\bR\rshortOfMemory\x12#\n" +
+	"\rout_of_memory\x18\xdb\x11 \x01(\bR\voutOfMemory\x123\n" +
 	"\aopening\x18\xa2\a \x01(\v2\x18.ledgerline.wire.OpeningR\aopening\x12\x1d\n" +
 	"\n" +
 	"kept_after\x18\x04 \x01(\x04R\tkeptAfter\x12\x1d\n" +

@@ -64,6 +64,7 @@ type puppet struct {
 	incarnation, instance uint64
 	badSector             bool
 	down, damaged         bool
+	shortOfSpace          bool
 	machine               string
 	outdated              bool
 	// wardenDelay, once it is set, is that of every other report on it.
@@ -147,6 +148,7 @@ func (c *cell) announce(p *puppet) {
 	if p.down {
 		process.Exited = p.instance
 	}
+	process.ShortOfSpace = p.shortOfSpace
 	report := &wire.Processes{Processes: []*wire.Process{process}}
 	c.census.Watch(report)
 	if p.wardenDelay != nil {

@@ -29,6 +29,20 @@ func TestAnAcceptedOrderIsCarriedOutOrReported(t *testing.T) {
 	}
 }
 
+// A store goes only once three variants have other copies. Until then its successor needs room beside it.
+func TestNoRebuildIsOrderedThatAShortDiskWouldHoldUp(t *testing.T) {
+	for executors, isAccepted := range map[string]bool{"a1 b1 c1": false, threeVariants: true} {
+		c := cellOf(t, executors)
+		c.puppet("a1").shortOfSpace = true
+		c.announce(c.puppet("a1"))
+		c.obey(t, "run 1s")
+		err := c.do("a1: rebuild")
+		if isAccepted != (err == nil) || err != nil && !strings.Contains(err.Error(), "short of space") {
+			t.Errorf("with %s the order gives %v", executors, err)
+		}
+	}
+}
+
 func TestAnOrderThatIsCarriedOutRaisesNoAlarm(t *testing.T) {
 	for _, order := range []string{"a1: rotate", "a1: eject", "a1: rebuild", "a2: rebuild"} {
 		c := cellOf(t, threeVariants, order)

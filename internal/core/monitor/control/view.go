@@ -44,7 +44,7 @@ func (c *Control) View() *wire.View {
 	}
 	if short := view.ShortOfMemory(); len(short) > 0 {
 		view.Alarms = append(view.Alarms, strings.Join(short, ", ")+
-			" are short of memory for sessions, handles and leases, so new ones are refused as OVERLOADED: raise executor_memory, or revoke those who hold most")
+			" are short of memory for sessions, handles and leases, so users' new ones are refused as OVERLOADED: raise executor_memory, or revoke those who hold most")
 	}
 	return view
 }

@@ -73,6 +73,8 @@ func (j *Judge) CheckGivingUp(executor string, distrusted bool) error {
 		return fmt.Errorf("%s still has a store set aside from its last rebuild; try again when that is deleted", executor)
 	case j.holdsNothing(executor):
 		return nil
+	case j.census.Of(executor).Process.GetShortOfSpace() && len(j.AttestingVariants(executor)) < wire.SeatCount:
+		return fmt.Errorf("the disk of %s is short of space, and with so few other copies its store must stay beside the new one; enlarge that disk first", executor)
 	case distrusted:
 		return j.pool().CheckDistrusted(executor)
 	}
