@@ -117,6 +117,7 @@ func (fs *filesystem) rebase(n *node) (meta.Attr, error) {
 	if err != nil {
 		return attr, err
 	}
+	touched := fs.lastTouch(n)
 	d, old := *n.draft, n.baseAttr()
 	appended := n.edits.Appended(d.size)
 	d.size, err = n.edits.LayOver(newer, n.scratch, d.size)
@@ -143,7 +144,7 @@ func (fs *filesystem) rebase(n *node) (meta.Attr, error) {
 	}
 	n.scratch.Close()
 	n.scratch = newer.Copy
-	n.setMergedDraft(&d, newer.History)
+	n.setMergedDraft(&d, newer.History, touched)
 	n.outdate()
 	return attr, nil
 }
