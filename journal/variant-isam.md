@@ -446,3 +446,37 @@ The rows include a second change: a listing's plan no longer seeks in resident a
 
 **The aims of a third less time and of 2.5 µs in the serial stage are missed.** That stage takes 2.8 to 3.7 µs here, as before, and a standby is unchanged.
 Under `rearrange` listings are now a fifth of the variant's time, and following the atlas a seventh. A cache of whole ways was not built: it would hit on the busy paths, whose steps are already in the processor's caches.
+
+## Towards 200 GB
+
+`BenchmarkSize` fills a store that is given 2 GiB with entries and backlinks, flushes it, and opens it again as after a kill. Each figure is from one run on four cores (noisy), with the pages in the kernel's cache.
+An import loads 60,000 rows at a time in key order. A resync loads 100 at a time in 40 lanes. An absence is an import, and then checkpoints that change as many files at random as there are.
+
+| | Files | Disk, MB | Processor time to fill, s | Live memory once opened, MB | Processor time to open, s |
+|---|---|---|---|---|---|
+| Import | 1 million | 79 | 1.6 | 12 | 0.01 |
+| | 10 million | 786 | 16 | 31 | 0.02 |
+| | 30 million | 2,359 | 46 | 71 | 0.06 |
+| Resync | 1 million | 83 | 3.3 | 12 | 0.01 |
+| | 10 million | 811 | 33 | 31 | 0.03 |
+| | 30 million | 2,365 | 103 | 105 | 0.17 |
+| Absence | 1 million | 79 | 4.5 | 12 | 0.02 |
+| | 10 million | 1,031 | 49 | 190 | 0.59 |
+
+It has two descriptors at every size. Memory is 10 MB, 2.0 bytes a file for the outlines, and the pending rows, which have their own bound.
+So 2 billion files would take 4 GB of outlines, which `Open` reads. By that arithmetic such a copy needs about 16 GB to keep its live data under half. No store of that size was made.
+
+**One cost grew with the store.** Every `Append` copied all sections, of 416 bytes each, and summed them several times. So a fill was quadratic, which these sizes are too small to show.
+A layout now points at its sections, and shares those that stay as they are. An edition carries the sums. `BenchmarkManySections` makes up the sections, of which 50,000 are 200 GB:
+
+| ms for an `Append`, in three runs of each, alternately (noisy) | Before | After |
+|---|---|---|
+| 1 row, 5,000 sections | 3.7, 3.6, 2.6 | 0.06, 0.06, 0.06 |
+| 1 row, 50,000 sections | 36, 41, 20 | 0.25, 0.57, 0.10 |
+| 10,000 scattered rows, 5,000 sections | 20, 24, 20 | 23, 21, 21 |
+| 10,000 scattered rows, 50,000 sections | 68, 53, 51 | 44, 31, 27 |
+
+An `Append` still copies 8 bytes a section, and each pass of the writer still looks at all of them. A query follows one more pointer, whose cost was not measured.
+
+**The first listing after many deletions** (`BenchmarkFirstListing`) took 2.4 to 7.1 ms after 10,000, 2.2 to 4.1 after 100,000, and 2.3 to 4.0 after a million. The second took under 0.05.
+In each, the last 10,000 were not yet stored. Littered sections had been rewritten meanwhile, so the time follows the deletions since the last checkpoint, and not all of them. A writer that a slow disk holds back would leave more, which was not tried.
