@@ -20,6 +20,11 @@ Kept as it was, a machine that booted with 0.8.0 in such a cell would have taken
 | Go by the link's protocol | The warden of 0.7.0 would still pass its flag on. |
 | **Send the rules in the same field** | Chosen. On the wire a flag is the number 1, and 0.7.0 reads 8 as true. The node's configuration has a new name for it, so the old flag is ignored. |
 
+### A machine with one executor
+
+A warden believes old folders only of a monitor or of two variants. With less it used to start its executors, and a standby then applied the old cell's checkpoints in this release's formats.
+It now takes an executor's own folder for the cell's rules until a view comes, and so does not start it. It writes only its note of the instance there. The cost is that a stale executor waits for a leader.
+
 ### The migration
 
 The monitors no longer follow the flags of the migration to rules 6. Release 0.7.0 refuses a cell that is migrating, so none reaches rules 8.

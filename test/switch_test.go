@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -18,6 +19,7 @@ import (
 	"ledgerline/client"
 	"ledgerline/internal/core/monitor/judge"
 	"ledgerline/internal/daemon/pki"
+	own "ledgerline/internal/daemon/release"
 	"ledgerline/internal/lab/cell"
 	"ledgerline/meta"
 )
@@ -206,7 +208,7 @@ const stepFromRules7 = "no longer has: run it with release 0.7.0, and run that r
 func TestACellOfRules7ComesForwardByWayOfTheLastRelease(t *testing.T) {
 	r := prepare(t)
 	r.installFirst(setup{release: release6, others: []release{release7}})
-	r.boot(cell.Options{Dir: t.TempDir(), Programs: r.installed, Machines: 3, Settings: "standbys = 1"})
+	r.boot(cell.Options{Dir: t.TempDir(), Programs: r.installed, Machines: 6, Settings: "standbys = 3\ngateways = 2"})
 	h := r.fillFixtures(release6, r.Deployment())
 	for _, text := range []string{"first", "second", "third"} {
 		h.save(text)
@@ -236,7 +238,9 @@ func TestACellOfRules7ComesForwardByWayOfTheLastRelease(t *testing.T) {
 			t.Errorf("%s was restarted", n.ID)
 		}
 	}
+	lone := r.expectLoneExecutorHeldBack(after)
 	r.install(release7)
+	r.awaitBooted(lone, before)
 
 	r.switchUpTo(meta.Rules8, h.old)
 	r.awaitCheckpoints(untilTrimmed)
@@ -252,6 +256,25 @@ func TestACellOfRules7ComesForwardByWayOfTheLastRelease(t *testing.T) {
 	h.save("fourth")
 	h.expectOverwritesKept(meta.Overwritten)
 	h.expectNewBackupWhole()
+}
+
+// expectLoneExecutorHeldBack boots a machine that has no monitor and one variant, and so cannot be sure that its cell is too old.
+func (r *rig) expectLoneExecutorHeldBack(s cell.Status) (machine string) {
+	r.Helper()
+	machine = r.Machines()[5] // a cell has five monitors at most
+	here := slices.DeleteFunc(slices.Clone(s.Nodes), func(n cell.Node) bool { return n.Machine != machine || n.Kind == "gateway" })
+	if len(here) != 1 || here[0].Variant == "" {
+		r.Fatalf("%s has %v", machine, here)
+	}
+	starts := regexp.MustCompile(`msg=started .*node=` + here[0].ID + ` `)
+	count := func() int { return len(starts.FindAllString(r.logOf(machine, "warden.log"), -1)) }
+	before := count()
+	r.inject(cell.OnMachine(cell.Kill, machine))
+	r.awaitLoggedByWarden(machine, `node=`+here[0].ID+` error="release `+own.Name+` has rules`)
+	if count() != before {
+		r.Errorf("%s was started", here[0].ID)
+	}
+	return machine
 }
 
 // awaitBooted passes over a status from before the machine went down.

@@ -80,7 +80,7 @@ func (p program) check(rules meta.Rules) error {
 // versions is how a node's programs stand to its cell and its data. It is part of
 // a supervisor's state.
 type versions struct {
-	// installed is what the next instance would start with, and rules what the latest view named.
+	// installed is what the next instance would start with, and rules what the latest view named, or before that an old folder.
 	installed program
 	rules     meta.Rules
 	// stopped is the program that last met the work of another release, or that kept

@@ -63,7 +63,7 @@ func (w *Warden) outdated(ctx context.Context, cfg *config) (refusal, err error)
 	return w.outdatedByExecutors(ctx, cfg)
 }
 
-// outdatedByExecutors needs two variants, since one could show an old certificate. Where fewer are at hand, each node finds out for itself.
+// outdatedByExecutors needs two variants, since one could show an old certificate. Where fewer are at hand, each is only held back (newSupervisor).
 func (w *Warden) outdatedByExecutors(ctx context.Context, cfg *config) (refusal, err error) {
 	variants := map[string]bool{}
 	for _, n := range cfg.here(node.Executor) {
@@ -120,6 +120,7 @@ func logIn(dir string, cell node.Cell) *monitor.Log {
 	return log
 }
 
+// keptRulesIn returns those of an executor's copy of the monitors' state, or 0 if that shows no round.
 func keptRulesIn(dir string) meta.Rules {
 	root, err := os.OpenRoot(dir)
 	if err != nil {
@@ -129,5 +130,8 @@ func keptRulesIn(dir string) meta.Rules {
 	kept, _ := executor.ReadKeptState(osdisk.ReadOnly(root)) // what cannot be read shows nothing
 	state := new(wire.State)
 	_ = proto.Unmarshal(kept.GetCopy().GetState(), state)
+	if state.Round == 0 {
+		return 0
+	}
 	return wire.RulesOf(state)
 }

@@ -19,6 +19,7 @@ import (
 	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/daemon/process"
+	"ledgerline/meta"
 )
 
 const (
@@ -115,6 +116,10 @@ func newSupervisor(w *Warden, g *cellGroup, n cluster.Node, programs Programs) (
 			return nil, err
 		}
 		sv.state.instance = cmp.Or(sv.record.Instance, sv.folder.plausibleInstance())
+		// Rules that are gone hold it back until a view names later ones. A liar's folder holds back only the liar.
+		if kept := keptRulesIn(string(sv.folder)); kept < meta.OldestRules {
+			sv.state.versions.rules = kept
+		}
 	} else {
 		sv.state.instance = sv.folder.lastInstance()
 	}
