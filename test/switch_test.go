@@ -208,7 +208,7 @@ const stepFromRules7 = "no longer has: run it with release 0.7.0, and run that r
 func TestACellOfRules7ComesForwardByWayOfTheLastRelease(t *testing.T) {
 	r := prepare(t)
 	r.installFirst(setup{release: release6, others: []release{release7}})
-	r.boot(cell.Options{Dir: t.TempDir(), Programs: r.installed, Machines: 6, Settings: "standbys = 3\ngateways = 2"})
+	r.boot(cell.Options{Dir: t.TempDir(), Programs: r.installed, Machines: 6, Settings: "standbys = 3\ngateways = 3"})
 	h := r.fillFixtures(release6, r.Deployment())
 	for _, text := range []string{"first", "second", "third"} {
 		h.save(text)
