@@ -14,4 +14,7 @@
 
 **Still open** for the time of one commit. A succession that is in a log, and not known to be committed, bars the old copy and does not yet let the new one in. A peer that reboots just then would need the word of both, which the gate cannot take. `monitor.TestARebootWhileASuccessionIsPendingNeedsNoOperator` shows it.
 
+Letting the old copy be that peer's witness is unsafe. The peer may have led, committed the succession, and then committed more with the successor, all unknown to the other two. With its disk rolled back, they would admit it without those writes.
+Only the instance that proposed the succession can know that nobody has committed it, and a reboot of its machine ends that knowledge.
+
 **Attacked.** Machines were drained in turn for four minutes under writes, while machines were paused, and wardens, nodes and `--apply` were killed. Every change ended, and no confirmed write was lost. A layout that gets no succession stays hidden, and blocks all later ones ([RX2](RX2-a-move-beside-a-dead-monitor.md)).

@@ -12,4 +12,5 @@
 
 **Test.** `monitor.TestNoMonitorMovesBesideOneWhoseLossIsNotYetNoticed`.
 
-**What remains.** By the code, a machine that dies between that entry and the layout's has the same effect. To end that, a hidden layout would have to be withdrawn, and a monitor of 0.5.0 does not hide it.
+**What remains** (KN31). A machine that dies between that entry and the layout's has the same effect, as `monitor.TestAMachineThatDiesAsAnotherMonitorMovesCanBeReplaced` shows, with the tag `known`. To end that, a hidden layout would have to be withdrawn.
+That was not built. It changes the replicated state, so it must wait for a switch of rules, and a leader that has taken the layout for a meeting with the successor cannot undo that.

@@ -3,6 +3,7 @@
 package monitor_test
 
 import (
+	"slices"
 	"testing"
 
 	"ledgerline/internal/core/incarnation"
@@ -40,5 +41,26 @@ func TestARebootWhileASuccessionIsPendingNeedsNoOperator(t *testing.T) {
 		if !reboot() {
 			t.Fatalf("after %d turns of a move, a reboot leaves the cell waiting for an operator", turns)
 		}
+	}
+}
+
+// KN31: see journal/bugs/RX2-a-move-beside-a-dead-monitor.md. A machine dies after each turn of another monitor's move.
+func TestAMachineThatDiesAsAnotherMonitorMovesCanBeReplaced(t *testing.T) {
+	for turns := range 40 {
+		c, moved := newPlacedCell(t)
+		dying := c.layout.Monitors[slices.IndexFunc(c.layout.Monitors, func(id string) bool { return id != c.view.Leader && id != moved })]
+		c.offer(2, "a", moved)
+		for range turns {
+			for _, m := range c.monitors {
+				m.env.Clock += node.Tick
+				m.Tick()
+			}
+			c.step()
+		}
+		c.cutOff = dying
+		t.Logf("a death after %d turns, and then the layouts %v", turns, c.recordedSerials())
+		c.run(6 * node.Second)
+		c.offer(2, "a", dying)
+		c.awaitWardenHearsOf(2)
 	}
 }
