@@ -63,9 +63,7 @@ func (r *wholeRun) noteRemade(arrivals []*Entry) error {
 		return nil
 	})
 	for inode := range remade {
-		if !r.isNewlyMade(inode) {
-			r.firstNew[meta.CellOf(inode)] = inode
-		}
+		r.noteNew(inode)
 	}
 	return r.top.About(err)
 }
@@ -106,10 +104,13 @@ func (r *wholeRun) tellOfDisplaced() error {
 	if err != nil {
 		return r.top.About(err)
 	}
+	r.noteSinces()
 	for _, e := range r.successors {
-		if !r.hasDisplaced(e) {
+		hasDisplaced := r.hasDisplaced(e)
+		if !hasDisplaced && (e.wasMet || r.isNewlyMade(e.Attr.Inode)) {
 			continue
 		}
+		e.SeemsSaved = !hasDisplaced && r.drafts.seemsNew(&e.Attr)
 		err := r.Displaced(e)
 		if err != nil {
 			return err

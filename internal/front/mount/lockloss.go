@@ -18,6 +18,8 @@ import (
 type leases struct {
 	mu  sync.Mutex
 	set map[*lease]struct{}
+	// watching starts watchLocks.
+	watching sync.Once
 }
 
 func (t *leases) add(l *lease) {
@@ -35,6 +37,11 @@ func (t *leases) remove(l *lease) {
 	delete(t.set, l)
 }
 
+// binding returns those whose holders any of some users may be working for.
+func (t *leases) binding(users []*meta.User) []*lease {
+	return t.matching(func(l *lease) bool { return slices.ContainsFunc(users, l.binds) })
+}
+
 func (t *leases) matching(wanted func(*lease) bool) (found []*lease) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -49,7 +56,7 @@ func (t *leases) matching(wanted func(*lease) bool) (found []*lease) {
 // permit says whether some users may change anything. It must be asked after the session
 // for the change has been chosen: a lease that is not lost then belongs to that session.
 func (t *leases) permit(users ...*meta.User) (err error) {
-	for _, l := range t.matching(func(l *lease) bool { return slices.ContainsFunc(users, l.binds) }) {
+	for _, l := range t.binding(users) {
 		if l.isLost() {
 			return errLockLost
 		}
@@ -66,7 +73,7 @@ func (t *leases) context(users ...*meta.User) context.Context {
 	for _, l := range t.matching(func(*lease) bool { return true }) {
 		lock := client.HeldLock{Session: l.session, ID: l.id}
 		held = append(held, lock)
-		if slices.ContainsFunc(users, l.binds) {
+		if slices.ContainsFunc(users, l.binds) && (!l.isReleased() || l.isLost()) {
 			guarding = append(guarding, lock)
 		}
 	}
