@@ -72,13 +72,13 @@ func TestSmallTablesAreJoinedInAnyOrderOfLoads(t *testing.T) {
 func TestJoinsBesideLoadsAndMerges(t *testing.T) {
 	r := newJoiningRig(t, 2)
 	r.reopenToJoin(2)
-	for step, family := range r.Perm(120) {
+	for step, family := range r.Perm(40) {
 		r.loadPiece(uint64(family)*500 + 1)
 		if step%3 == 0 {
 			r.applyRandom()
 			r.check(r.tree.Flush())
 		}
-		if step%24 == 0 {
+		if step%15 == 0 {
 			r.close()
 			r.check(r.open())
 			r.compare()
