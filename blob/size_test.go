@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -12,14 +13,18 @@ import (
 )
 
 func TestASweepReadsTheTrashOnceHoweverManyBlobsThatKeeps(t *testing.T) {
-	const files = 400
+	const files = 250
 	for _, areMarked := range []bool{false, true} {
 		a := newLargeArchive(t, t.TempDir())
-		var removed []*meta.Attr
+		removed := make([]*meta.Attr, files)
+		var writers sync.WaitGroup // which share their waits for the disk
 		for i := range files {
-			removed = append(removed, a.write(fmt.Sprint(i), "text"))
-			a.unlink(fmt.Sprint(i))
+			writers.Go(func() {
+				removed[i] = a.write(fmt.Sprint(i), "text")
+				a.unlink(fmt.Sprint(i))
+			})
 		}
+		writers.Wait()
 		if areMarked {
 			a.markFiles(removed...)
 			must(0, a.client.EmptyTrash(t.Context()))

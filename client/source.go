@@ -59,8 +59,19 @@ func (s *Source) Close() {
 
 // Draw makes the cell draw a number. A state whose base has passed it holds
 // every write that was acknowledged before the call.
-func (s *Source) Draw(ctx context.Context) (uint64, error) {
-	reply, err := s.cell.do(ctx, nil, &meta.Request{Op: meta.OpOpenSession, TTL: meta.MinTTLMillis})
+func (s *Source) Draw(ctx context.Context) (uint64, error) { return s.cell.draw(ctx) }
+
+// Draw makes a cell draw a number, which is a write. Each of its inodes with a higher one was made after the call began.
+func (c *Client) Draw(ctx context.Context, cell int) (uint64, error) {
+	k, err := c.cell(cell)
+	if err != nil {
+		return 0, err
+	}
+	return k.draw(ctx)
+}
+
+func (c *cell) draw(ctx context.Context) (uint64, error) {
+	reply, err := c.do(ctx, nil, &meta.Request{Op: meta.OpOpenSession, TTL: meta.MinTTLMillis})
 	if err != nil {
 		return 0, err
 	}

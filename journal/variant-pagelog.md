@@ -503,8 +503,9 @@ Memory is the live heap in MiB. The resync has pieces of 500 files in any order,
 | | changes to a quarter of the files | 96; 84 | 141; 131 | 0.4; 74; 28 |
 | 100 | an import | 157 | 262; 229 | 2.0; 428; 207 |
 | | an absence | 185 | 354; 226 | 2.2; 422; 206 |
+| | changes to a quarter of the files | 204 | 882; 869 | 43; 648; 252 |
 
-Those times are at idle priority. With cores of its own, the earlier commit opened 10 million files in 0.2 s.
+Those times are at idle priority, and the last was taken with eight runnable threads for each core. With cores of its own, the earlier commit opened 10 million files in 0.2 s.
 The index takes 2.2 bytes a file, and `Open` needs twice that, or three times after scattered changes, since it holds the tables of contents beside the index. By proportion, 2 billion files in one store take 4.4 GB and need 9 to 15 GB to open, which is within the 20 bytes a file that were given.
 
 Two things would not have reached 200 GB: [one page's delta](bugs/VAR4-pagelog-kept-its-buffers.md) and [the number of segments](bugs/VAR4b-pagelog-never-joined-small-segments.md).

@@ -32,15 +32,12 @@ func (d *drafts) learn(a *meta.Attr) {
 	}
 }
 
-// seemsNew goes by the atime. No read changes that, so it is when the inode was made, unless it has been set.
-func (d *drafts) seemsNew(a *meta.Attr) bool {
-	return d.began <= a.Atime && a.Atime <= a.Ctime && a.Inode&meta.MaxNumber > d.before[meta.CellOf(a.Inode)]
-}
-
 // has is true of a file that was made during the walk, or that is being written under a temporary name.
 func (d *drafts) has(e *Entry) bool {
 	a := &e.Attr
+	// No read changes an atime, so that is when the file was made, unless it has been set.
+	isNew := d.began <= a.Atime && a.Atime <= a.Ctime && a.Inode&meta.MaxNumber > d.before[meta.CellOf(a.Inode)]
 	// A mount shows a new file as empty until it is saved.
 	isInHand := a.Size == 0 || min(max(a.Atime, a.Mtime), a.Ctime) >= d.began-int64(draftLife)
-	return !e.IsDir() && (d.seemsNew(a) || isInHand && temporaryName.MatchString(e.Name))
+	return !e.IsDir() && (isNew || isInHand && temporaryName.MatchString(e.Name))
 }

@@ -34,9 +34,6 @@ type Entry struct {
 	LeavesPathFree bool
 	// Return is zero unless a Whole has gone back for the entry.
 	Return Return
-	// SeemsSaved is set for Whole.Displaced, if the forerunner has left the tree and the entry seems to have been made during the walk.
-	// That is a guess, by times that its owner can set.
-	SeemsSaved bool
 
 	// first is a directory's first page, from when the entry has been prepared until it is visited.
 	first *Page

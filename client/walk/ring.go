@@ -17,6 +17,8 @@ const (
 	// followEvery is far less than the four seconds for which a cell at full load keeps an arrival.
 	followEvery  = 200 * time.Millisecond
 	arrivalBytes = 8 + 8
+	// drawTime is how long a walk waits for a cell that answers reads, and takes no writes.
+	drawTime = 5 * time.Second
 )
 
 var (
@@ -46,8 +48,8 @@ type ring struct {
 	since uint64
 }
 
-// follow begins with the arrivals that come after it returns.
-func follow(ctx context.Context, c *client.Client, top *Entry) (*follower, error) {
+// follow begins with the arrivals that come after it returns. If it draws, it knows each since from the start.
+func follow(ctx context.Context, c *client.Client, top *Entry, draws bool) (*follower, error) {
 	f := &follower{bulk: c.Bulk(), rings: map[int]*ring{}}
 	for cell := range max(len(c.Cells()), meta.CellOf(top.Attr.Inode)+1) {
 		if top.Attr.Inode != meta.Root && cell != meta.CellOf(top.Attr.Inode) {
@@ -59,6 +61,9 @@ func follow(ctx context.Context, c *client.Client, top *Entry) (*follower, error
 		}
 		f.rings[cell] = &ring{leap: moves.Leap, cursor: moves.Count}
 	}
+	if draws {
+		f.draw(ctx)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	var polling sync.WaitGroup
 	polling.Go(func() { f.poll(ctx) })
@@ -68,6 +73,16 @@ func follow(ctx context.Context, c *client.Client, top *Entry) (*follower, error
 		f.log.close()
 	}
 	return f, nil
+}
+
+func (f *follower) draw(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, drawTime)
+	defer cancel()
+	var cells sync.WaitGroup
+	for cell, r := range f.rings {
+		cells.Go(func() { r.since, _ = f.bulk.Client().Draw(ctx, cell) }) // or else the first arrival gives one
+	}
+	cells.Wait()
 }
 
 func (f *follower) read(ctx context.Context, cell int, cursor uint64, limit uint32) (*meta.Moves, error) {

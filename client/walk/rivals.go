@@ -21,6 +21,8 @@ type rivals struct {
 	movedTo map[uint64]uint64
 	// successors are the Replaced entries that have been visited.
 	successors []*Entry
+	// passing has the files that were seen under a temporary name, and so were being made when the walk began.
+	passing map[uint64]bool
 	// undone has the visits that they have made void. hasUndone says that such an inode waits to be visited again.
 	undone    map[visit]bool
 	hasUndone bool
@@ -107,10 +109,9 @@ func (r *wholeRun) tellOfDisplaced() error {
 	r.noteSinces()
 	for _, e := range r.successors {
 		hasDisplaced := r.hasDisplaced(e)
-		if !hasDisplaced && (e.wasMet || r.isNewlyMade(e.Attr.Inode)) {
+		if !hasDisplaced && (e.wasMet || r.passing[e.Attr.Inode] || r.isNewlyMade(e.Attr.Inode)) {
 			continue
 		}
-		e.SeemsSaved = !hasDisplaced && r.drafts.seemsNew(&e.Attr)
 		err := r.Displaced(e)
 		if err != nil {
 			return err

@@ -6,8 +6,10 @@
 
 **Cause.** A part's symlinks are members of the vault, so a later hold freezes them. A listing of uploads cleared an ended one only after a day.
 
-**Fix.** A part that cannot replace an earlier one gets another name, and the last to be named counts. A listing clears an ended upload at once if it has entries, which one that is only beginning has not.
+**Fix.** No part replaces another. Each has a name of its own, and that with the newest inode counts. A listing clears an ended upload at once if it has entries, which one that is only beginning has not.
 
 **Cost.** The parts from before the hold stay for as long as it does.
+
+**A wrong first fix (UA2).** It went by the notes' versions. Independent testing showed that lifting a hold on an old note stamps it, and so brought it back.
 
 **Test.** `TestAHoldKeepsNoPartFromBeingSentAgainNorAnyOnceItIsLifted`.

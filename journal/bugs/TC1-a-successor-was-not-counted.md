@@ -6,8 +6,10 @@
 
 **Cause.** What had been met at a path stood for its successor, unless it was still in the tree. That is right for a file that is saved by a rename, and wrong for one that was there all along.
 
-**Fix.** The walk tells of every successor that is not proved to be new, and `du` counts it. `verify` counts every file that it reads. A manifest leaves the path of a directory to a later file. If a file had the path, the run fails, unless the atime says that the successor was made meanwhile.
+**Fix.** The walk tells of every successor that is not proved to be new, and `du` counts it. `verify` counts every file that it reads. A manifest leaves the path of a directory to a later file. If a file had the path, the run fails, unless the successor was made meanwhile or was seen under a partial name. To know that, it has each cell draw a number at its start.
 
-**Cost.** `du` may count both versions of a file that is saved meanwhile. No read gives a cell's latest number, so the manifest's exception is a guess. An older file whose atime is set during the run, and which then replaces a listed one, leaves that one's line.
+**Cost.** `du` may count both versions of a file that is saved meanwhile. A manifest costs one write in each cell. Where that is refused, the first file that is saved by a rename can fail it.
+
+**A wrong first fix (UA3).** It took a successor for new by its atime. Independent testing showed that one `put`, which keeps its source's times, then failed a manifest.
 
 **Test.** `TestAFileThatTakesARemovedNameIsCounted` and `TestASaveByRenameFailsNoManifest`.

@@ -198,6 +198,17 @@ func TestAHoldKeepsNoPartFromBeingSentAgainNorAnyOnceItIsLifted(t *testing.T) {
 	send("under it again")
 	operate(meta.Request{Op: meta.OpUnhold})
 	send("after it")
+	latest := must(upload.Parts(ctx))[0]
+	for dir := range p.admin.List(ctx, "/bucket") {
+		for note := range p.admin.List(ctx, "/bucket/"+dir.Name) {
+			if !strings.Contains(note.Attr.Text, latest.ETag) {
+				must(p.admin.Do(ctx, &meta.Request{Op: meta.OpSetAttr, At: note.Attr.Inode, Set: meta.SetMtimeNow}))
+			}
+		}
+	}
+	if now := must(upload.Parts(ctx))[0]; now.ETag != latest.ETag {
+		t.Errorf("a stamp, as by the lifting of a hold, brought back %+v", now)
+	}
 	operate(meta.Request{Op: meta.OpHold})
 	check(upload.Abort(ctx))
 	operate(meta.Request{Op: meta.OpUnhold})

@@ -21,7 +21,7 @@ import (
 )
 
 // An upload is a hidden directory at the top of its bucket, which lasts while it has its record. Each of its parts is a blob.Part,
-// whose anchor and note are there. The note is named by the part's number, and then by its anchor if a hold keeps an earlier one in place.
+// whose anchor and note are there. The note is named by the part's number and its anchor. None replaces another, which a hold would forbid.
 const (
 	uploadPrefix = archive.UploadPrefix
 	uploadXattr  = "user.s3.upload"
@@ -65,8 +65,8 @@ type Part struct {
 	ETag     string
 	Checksum Checksum
 	blob.Part
-	// named is the version of its note. Of those with one number, the last to be named counts.
-	named uint64
+	// note is the inode of its note. Of those with one number, the newest counts.
+	note uint64
 }
 
 func (u *Upload) encode() string {
@@ -241,12 +241,7 @@ func (u *Upload) PutPart(ctx context.Context, number int, body *Body) (*Part, er
 		return nil, u.endedOr(ctx, err)
 	}
 	part.Number = number
-	naming := &meta.Request{Op: meta.OpRename, At: u.inode, Path: name + ".new", ToAt: u.inode, ToPath: fmt.Sprintf("%s%05d", partPrefix, number)}
-	_, err = b.write(ctx, naming)
-	if is(err, meta.Retained) {
-		naming.ToPath += "." + name
-		_, err = b.write(ctx, naming)
-	}
+	_, err = b.write(ctx, &meta.Request{Op: meta.OpRename, At: u.inode, Path: name + ".new", ToAt: u.inode, ToPath: fmt.Sprintf("%s%05d.%s", partPrefix, number, name)})
 	if err != nil {
 		return nil, u.endedOr(ctx, err)
 	}
@@ -307,7 +302,7 @@ func (u *User) readParts(ctx context.Context, upload uint64) (parts []*Part, ent
 		isAnchor[found.Inode] = found.Type == meta.TypeSymlink
 		digits, isPart := strings.CutPrefix(name, partPrefix)
 		digits, _, _ = strings.Cut(digits, ".")
-		part := &Part{Modified: time.Unix(0, found.Mtime).UTC(), named: found.Version}
+		part := &Part{Modified: time.Unix(0, found.Mtime).UTC(), note: found.Inode}
 		part.Number, _ = strconv.Atoi(digits)
 		// Anchors sort first. Without that test, a made-up symlink could have the front end read any blob whose locator was known.
 		if isPart && json.Unmarshal([]byte(found.Text), part) == nil && isAnchor[part.Anchor] {
@@ -315,7 +310,7 @@ func (u *User) readParts(ctx context.Context, upload uint64) (parts []*Part, ent
 		}
 		return true, nil
 	})
-	slices.SortFunc(parts, func(a, b *Part) int { return cmp.Or(cmp.Compare(a.Number, b.Number), cmp.Compare(b.named, a.named)) })
+	slices.SortFunc(parts, func(a, b *Part) int { return cmp.Or(cmp.Compare(a.Number, b.Number), cmp.Compare(b.note, a.note)) })
 	return slices.CompactFunc(parts, func(a, b *Part) bool { return a.Number == b.Number }), entries, err
 }
 
