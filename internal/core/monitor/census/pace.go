@@ -8,14 +8,14 @@ import (
 	"ledgerline/internal/core/wire"
 )
 
-// A warden stamps each report with the moment at which it was due. How much later than its quickest they arrive shows
-// a machine that stutters, lacks processor time or has a queue on its link, but not one that is only far away. No executor has a say.
+// A warden stamps each report with the moment at which it was due. How much later than the last few one arrives shows a machine
+// that stutters, lacks processor time or has a queue on its link, but not one that is only far away. No executor has a say.
 
 const (
 	// timedReports is about a second and a half of them.
 	timedReports = 16
-	// Two sound clocks drift apart by less than one part in mostDrift.
-	mostDrift = 1000
+	// Each is compared with no more than so many, since the two clocks may drift apart, and one may stand still while its machine is paused.
+	comparedReports = timedReports/4 - 1
 
 	// StallTicks is the least silence of an executor that counts as a stall.
 	StallTicks = node.Second / 2
@@ -26,22 +26,18 @@ const (
 
 // punctuality is that of one warden's reports on its present link.
 type punctuality struct {
-	// quickest is the least difference between an arrival and its stamp, as of timedAt.
-	quickest, timedAt time.Duration
-	delays            [timedReports]time.Duration
-	count             int
+	// took has the latest differences between an arrival and its stamp.
+	took   [1 + comparedReports]time.Duration
+	delays [timedReports]time.Duration
+	count  int
 }
 
 // Time notes when a warden's report came, by the monitor's monotonic clock.
 func (c *Census) Time(warden string, report *wire.Processes, now time.Duration) {
 	p := &c.Of(warden).punctuality
 	took := now - time.Duration(report.AskedAt)
-	p.quickest = min(p.quickest+(now-p.timedAt)/mostDrift, took)
-	if p.count == 0 {
-		p.quickest = took
-	}
-	p.timedAt = now
-	p.delays[p.count%timedReports] = took - p.quickest
+	p.took[p.count%len(p.took)] = took
+	p.delays[p.count%timedReports] = took - slices.Min(p.took[:])
 	p.count++
 	var sorted [timedReports]time.Duration
 	if p.count >= 2*timedReports { // at first it is busy with starting its nodes
