@@ -53,3 +53,36 @@ func TestAHolderOwesNoAuditFromBeforeItsProcessFirstVoted(t *testing.T) {
 		}
 	}
 }
+
+// reopenAndReplay restarts every node. The holder c1 opens last, and then replays what it has missed at some speed.
+func reopenAndReplay(takes, speed uint32) *cell {
+	c := loadedCell("a1", "b1", "c1", "a2", "b2", "c2", "d1")
+	c.run(20 * node.Second)
+	c1 := c.puppet("c1")
+	epoch := c1.epoch
+	c.elect()
+	c1.epoch = epoch // it goes on from where it was
+	c.reopen(map[string]uint32{"a1": 4, "b1": 4, "c1": takes, "a2": 4, "b2": 4, "c2": 4, "d1": 4}, takes)
+	c1.opening = nil
+	c.setSpeed(speed, "c1")
+	return c
+}
+
+func TestAHolderThatHasOpenedItsStoreHasTimeToReplay(t *testing.T) {
+	for _, test := range []struct{ takes, speed uint32 }{{9, 3 * fullLoad}, {10, 4 * fullLoad}, {11, 4 * fullLoad}} {
+		c := reopenAndReplay(test.takes, test.speed)
+		if c.run(20 * node.Second); len(c.state.Ejections) > 0 || c.judge.Voting() < wire.SeatCount {
+			t.Errorf("%+v: %s, after %v", test, c.status(), c.state.Ejections)
+		}
+	}
+}
+
+func TestAHolderThatHasOpenedItsStoreAndDoesNotCatchUpLosesItsSeat(t *testing.T) {
+	for _, speed := range []uint32{0, fullLoad / 2, fullLoad} {
+		c := reopenAndReplay(11, speed)
+		c.run(3 * node.Second)
+		if restarted := c.state.DirectiveOf("c1").GetTerminated() != 0; c.state.Holds("c1") || restarted != (speed == 0) {
+			t.Errorf("at the speed %d: %s, after %v", speed, c.status(), c.state.Ejections)
+		}
+	}
+}

@@ -52,7 +52,7 @@ func (j *Judge) findSlowMachines() []string {
 // usualStalls is for how long the median executor of the other variants has lately stalled.
 func (j *Judge) usualStalls(t *tenure) node.Ticks {
 	var stalls []node.Ticks
-	goOn := j.census.Opening(t.Executor) // the others may have opened their stores long before it
+	goOn := t.Reopens // the others may have opened their stores long before it
 	for _, member := range j.cell.Executors {
 		if member.Variant != t.Variant {
 			stalls = append(stalls, j.census.Stalled(member.ID))

@@ -64,6 +64,8 @@ type Standing struct {
 	// Behind is set while something has been due from it for BehindTicks. Owes then names the first such obligation.
 	Behind bool
 	Owes   string
+	// Reopens is set while it is behind and opens its store, while it then gains on what it has missed, and for LateTicks more.
+	Reopens bool
 	// OverdueTicks add up the time of all omissions that made it behind, to at most what makes it late.
 	// So to make good each omission just before it would cost the seat is no defence.
 	OverdueTicks node.Ticks
@@ -121,7 +123,9 @@ type tenure struct {
 	// behindAt is the last tick in which it was behind. The time up to then is in its overdue ticks.
 	// It had been behind without a break from behindSince.
 	behindAt, behindSince node.Ticks
-	pace                  pace
+	// reopensAt is the last tick of the opening or the gain that Reopens counts from.
+	reopensAt node.Ticks
+	pace      pace
 	// provedFor is how long it had been proved when this monitor's last term ended.
 	provedFor node.Ticks
 }
@@ -192,6 +196,10 @@ func (j *Judge) reckon(t *tenure, owed Obligations) {
 		t.Silence = 0
 	}
 	j.followPace(t)
+	if t.Behind && j.census.Opening(t.Executor) || t.Reopens && t.GainedAt == j.now {
+		t.reopensAt = j.now
+	}
+	t.Reopens = j.Within(LateTicks, t.reopensAt) && j.census.Hears(t.Executor)
 }
 
 func (j *Judge) charge(t *tenure) {
@@ -205,9 +213,9 @@ func (j *Judge) charge(t *tenure) {
 	if t.OverdueTicks == 0 || j.now-t.behindAt > LateTicks {
 		t.OwingSince = j.now - BehindTicks
 	}
-	// One lapse that lasts has no excuse, unless its store is opening.
+	// One lapse that lasts has no excuse, unless it comes from opening a store.
 	t.excused = 0
-	if j.now-t.behindSince < LateTicks-BehindTicks && t.Silence < LateTicks || j.census.Opening(t.Executor) {
+	if j.now-t.behindSince < LateTicks-BehindTicks && t.Silence < LateTicks || t.Reopens {
 		t.excused = stallFactor * j.usualStalls(t)
 	}
 	t.OverdueTicks = min(t.OverdueTicks+min(j.now-t.behindAt, BehindTicks), LateTicks+t.grace+t.excused)

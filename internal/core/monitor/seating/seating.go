@@ -144,7 +144,7 @@ func (d *draft) changeHolder(seat int) {
 func (d *draft) overtake(seat int, replacement *wire.Seat, fault string) {
 	holder := d.places[seat]
 	late := d.lateness(holder, wire.Ejection_LATE, fmt.Sprintf("%s, and %s overtook it", fault, replacement.Executor))
-	if !d.judge.Standing(holder).Stuck() && d.census.Hears(holder.Executor) || d.census.Opening(holder.Executor) {
+	if standing := d.judge.Standing(holder); !standing.Stuck() && d.census.Hears(holder.Executor) || standing.Reopens {
 		late.Instance = 0 // a restart would mend nothing, and cost it its cache
 	}
 	d.eject(late)
