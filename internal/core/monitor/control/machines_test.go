@@ -298,3 +298,18 @@ func TestMachinesThatAMonitorHasNeverHeardAreNotTakenForOne(t *testing.T) {
 		t.Errorf("after %d ejections: %s", len(c.state.Ejections), c.status())
 	}
 }
+
+// Its disks are slow, which no warden shows.
+func TestTheFirstChallengerDoesNotComeFromTheSiteInWhichTheHolderLags(t *testing.T) {
+	c := spread("a1@x1 b1@y1 c1@z1 d1@z2 a2@y2 b2@z3 c2@x2 d2@y3 a3@x3")
+	c.runAt(fullLoad, 2*node.Second)
+	c.setSpeed(fullLoad/10, "c1", "d1", "b2")
+	c.runAt(fullLoad, 3*node.Second)
+	if !c.state.Holds("d2") || c.judge.Voting() < wire.SeatCount {
+		t.Fatal(c.status())
+	}
+	c.setSpeed(2*fullLoad, "c1", "d1", "b2")
+	if c.runAt(fullLoad, 30*node.Second); len(c.state.Ejections) != 1 || !slices.ContainsFunc([]string{"c1", "d1", "b2"}, c.state.Holds) {
+		t.Errorf("the site is well again: %s, after %v", c.status(), c.state.Ejections)
+	}
+}

@@ -25,6 +25,8 @@ const (
 
 func (d *draft) machineOf(id string) string { return d.judge.MachineOf(id) }
 
+func (d *draft) siteOf(id string) string { return d.census.Of(id).Process.GetSite() }
+
 func (d *draft) onSlowMachine(executor string) bool {
 	return d.judge.SlowMachine(d.machineOf(executor))
 }
@@ -102,10 +104,10 @@ func (d *draft) holdersAwayFrom(executor string) []*wire.Seat {
 	})
 }
 
-// lagsOn reports whether a machine has holders, and all of them are too slow now.
-func (d *draft) lagsOn(machine string) (lags bool) {
+// lagsBeside reports whether an executor's machine or site has holders, and all of them are too slow now.
+func (d *draft) lagsBeside(executor string, where func(id string) string) (lags bool) {
 	for _, holder := range d.places[:wire.SeatCount] {
-		if holder.Empty() || d.machineOf(holder.Executor) != machine {
+		if holder.Empty() || where(holder.Executor) != where(executor) {
 			continue
 		}
 		if lags = d.judge.Standing(holder).Behind || d.holdsUp(holder); !lags {

@@ -76,16 +76,14 @@ const everySeat = 2 * wire.SeatCount
 // exposure counts the other seats that one failure could take along with an
 // executor in seat i. One on its machine outweighs all in its site.
 func (d *draft) exposure(executor string, seats []*wire.Seat, i int) (exposure int) {
-	own := d.census.Of(executor).Process
 	for _, seat := range slices.Concat(seats[:i], seats[i+1:wire.SeatCount]) {
 		if seat.Empty() {
 			continue
 		}
-		other := d.census.Of(seat.Executor).Process
 		if d.machineOf(seat.Executor) == d.machineOf(executor) {
 			exposure += wire.SeatCount
 		}
-		if other.GetSite() == own.GetSite() {
+		if d.siteOf(seat.Executor) == d.siteOf(executor) {
 			exposure++
 		}
 	}
