@@ -313,3 +313,18 @@ func TestTheFirstChallengerDoesNotComeFromTheSiteInWhichTheHolderLags(t *testing
 		t.Errorf("the site is well again: %s, after %v", c.status(), c.state.Ejections)
 	}
 }
+
+func TestASlowMachineDoesNotRankItsHoldersVariantBelowALiars(t *testing.T) {
+	for _, faults := range [][]string{
+		{"c1: become slow", "b: turn lying"},
+		{"b: turn lying", "run 1s", "c1: become slow"},
+	} {
+		c := spread("a1@p b1@q c1@z d1@r b2@s c2@t")
+		c.delayWarden("z", 30*time.Millisecond)
+		c.run(2 * node.Second)
+		c.obey(t, faults...)
+		if c.run(3 * node.Second); !c.state.Holds("c2") || !c.state.Holds("d1") || len(c.state.Ejections) != 2 {
+			t.Errorf("%q: after %d ejections: %s", faults, len(c.state.Ejections), c.status())
+		}
+	}
+}

@@ -276,13 +276,16 @@ const unblemished = 1
 
 // distrust ranks a variant for a seat by how lately it had a finding. The trouble of the
 // seat's holder counts as the newest, but a holder that is in order has its own variant first.
+// Lateness on a machine that is measured slow says nothing of the variant.
 func (d *draft) distrust(seat int, variant string) uint64 {
-	against := func(e *wire.Ejection) bool { return e.Variant == variant }
+	against := func(e *wire.Ejection) bool {
+		return e.Variant == variant && !(e.Reason == wire.Ejection_LATE && d.onSlowMachine(e.Executor))
+	}
 	holds := d.places[seat].Variant == variant
 	switch {
-	case holds && d.inTrouble(seat), slices.ContainsFunc(d.entry.GetEjections(), against):
+	case holds && d.inTrouble(seat) && !d.onSlowMachine(d.places[seat].Executor), slices.ContainsFunc(d.entry.GetEjections(), against):
 		return math.MaxUint64
-	case holds:
+	case holds && !d.inTrouble(seat):
 		return 0
 	}
 	for _, e := range slices.Backward(d.state.Ejections) {
