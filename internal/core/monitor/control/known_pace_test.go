@@ -51,3 +51,14 @@ func TestOthersPausesAreNoShelter(t *testing.T) {
 		t.Errorf("after 6 s it keeps its seat: %s", c.status())
 	}
 }
+
+// J81a.
+func TestARestartedCellAnswersOnceTwoVariantsHaveOpenedTheirStores(t *testing.T) {
+	c := loadedCell("a1", "b1", "c1", "a2", "b2", "c2", "d1")
+	c.run(20 * node.Second)
+	c.elect()
+	c.reopen(map[string]uint32{"a1": 3, "b1": 7, "c1": 8, "a2": 3, "b2": 3, "c2": 3, "d1": 3}, 6)
+	if stalled := c.judge.Stalled(); stalled > node.Second {
+		t.Errorf("it still waits for its holders, 3 s after four variants opened: %s", c.status())
+	}
+}

@@ -1,0 +1,13 @@
+# TC6: a slow machine's seat went to the variant that had just lied
+
+**Found by** independent testing of the core on 68d39290.
+
+**How it showed.** A liar was caught beside a machine that stuttered. A copy of the liar's variant then overtook that machine's honest holder, and lied, which left one seat. Requests ended as `NO_MAJORITY`.
+
+**Cause.** Variants rank by their latest trouble, and the slow holder's was later than the lie.
+
+**Fix.** Lateness on a machine that is measured slow counts against no variant. No executor has a say in that measure.
+
+**What remains (LIM4a).** From the liar's ejection until a seat is filled or moved, the slow seat is the second vote.
+
+**Test.** `control.TestASlowMachineDoesNotRankItsHoldersVariantBelowALiars` fails without the fix, in both orders of the faults.
