@@ -45,6 +45,7 @@ Such a machine loses its seat by lagging, and stays without one by failing its t
 
 - **LIM4a.** Two slow seats hold the cell to their pace until one has moved. At a fiftieth of the speed, with the leader there too, up to 26,000 requests of 7,000 a second were refused, and 1,000 ended as unknown. With two machines that were a little too slow, up to 12,000 were refused.
   A liar that lags beside an unmeasured slow machine can also pass for a second slow seat, if its first challenger is there. That cost 7,700 refusals in one run of fifteen.
+  A leader's machine that ran for a tenth to a twentieth of the time cost refusals in 4 real cells of 19, on a crowded host (TC3). The simulator refused nothing in 12 such runs at nine tenths of the rating, but a request waited up to 0.85 s, and the leader refuses at 0.8.
 - **F2g.** To spare a holder for as long as it gains in a starved cell would shelter a liar for over 5 s, so that was not done.
 - **J87 and J88** are [as they were](bugs/J80-slow-or-lying.md). A challenger that is 2% too slow loses 30 ms in its trial, which no margin can tell from noise.
 - A race in a cell that does its rating is counted among the rotations, as before, since its loser was never late. One that is lost in a starved cell is an ejection.

@@ -9,5 +9,7 @@
 **Fix.** Lateness on a machine that is measured slow counts against no variant. No executor has a say in that measure.
 
 **What remains (LIM4a).** From the liar's ejection until a seat is filled or moved, the slow seat is the second vote.
+With the fix, the simulator still refuses 500 to 1,500 requests in five seeds of six, about 2 s after three votes are back (`sim.TestALieJustAfterASeatsMachineHasSlowedCostsNoRefusal`).
+They are probably reads on which the liar and an honest holder differed, and which the slow one had not answered when it lost its seat. A gateway gives those up, and does not send them again. That was not traced.
 
 **Test.** `control.TestASlowMachineDoesNotRankItsHoldersVariantBelowALiars` fails without the fix, in both orders of the faults.
