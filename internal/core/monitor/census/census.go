@@ -83,7 +83,7 @@ func (c *Census) Link(peer *node.Peer, up bool) {
 		e.former = e.Peer
 	}
 	e.Peer, e.Linked = peer, up
-	e.punctuality = punctuality{} // it may have restarted, and its clock with it
+	e.punctuality = nil // it may have restarted, and its clock with it
 }
 
 // Hear notes an executor's status.

@@ -33,7 +33,7 @@ func TestAMachinesDelayIsWhatItsWardenOftenAddsToItsQuickest(t *testing.T) {
 	}{
 		"far away":                {func(int) time.Duration { return 150 * ms }, 0},
 		"a slower clock":          {func(i int) time.Duration { return time.Duration(i) * every / 5000 }, 0},
-		"a clock that is 1% slow": {func(i int) time.Duration { return time.Duration(i) * every / 100 }, comparedReports * ms},
+		"a clock that is 1% slow": {func(i int) time.Duration { return time.Duration(i) * every / 100 }, 0},
 		"a pause with its clock":  {func(i int) time.Duration { return time.Duration(i/990) * time.Second }, 0},
 		"one pause":               {func(i int) time.Duration { return time.Duration(i/998) * 300 * ms }, 0},
 		"stutters":                {func(i int) time.Duration { return time.Duration(i%3/2) * 40 * ms }, 40 * ms},

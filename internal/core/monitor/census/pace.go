@@ -8,14 +8,13 @@ import (
 	"ledgerline/internal/core/wire"
 )
 
-// A warden stamps each report with the moment at which it was due. How much later than the last few one arrives shows a machine
-// that stutters, lacks processor time or has a queue on its link, but not one that is only far away. No executor has a say.
+// A warden stamps each report with the moment at which it was due. How much later than its quickest they arrive shows
+// a machine that stutters, lacks processor time or has queues on its link, but not one that is only far away. No executor has a say.
 
 const (
-	// timedReports is about a second and a half of them.
+	// timedReports is about a second and a half of them. They are compared with as many more.
 	timedReports = 16
-	// Each is compared with no more than so many, since the two clocks may drift apart, and one may stand still while its machine is paused.
-	comparedReports = timedReports/4 - 1
+	keptReports  = 2 * timedReports
 
 	// StallTicks is the least silence of an executor that counts as a stall.
 	StallTicks = node.Second / 2
@@ -24,31 +23,34 @@ const (
 	stallMemory  = 20 * node.Second
 )
 
-// punctuality is that of one warden's reports on its present link.
-type punctuality struct {
-	// took has the latest differences between an arrival and its stamp.
-	took   [1 + comparedReports]time.Duration
-	delays [timedReports]time.Duration
-	count  int
-}
+// punctuality has the differences between arrival and stamp of a warden's latest reports on its present link, oldest first.
+type punctuality []time.Duration
 
 // Time notes when a warden's report came, by the monitor's monotonic clock.
 func (c *Census) Time(warden string, report *wire.Processes, now time.Duration) {
 	p := &c.Of(warden).punctuality
-	took := now - time.Duration(report.AskedAt)
-	p.took[p.count%len(p.took)] = took
-	p.delays[p.count%timedReports] = took - slices.Min(p.took[:])
-	p.count++
-	var sorted [timedReports]time.Duration
-	if p.count >= 2*timedReports { // at first it is busy with starting its nodes
-		sorted = p.delays
-	}
-	slices.Sort(sorted[:])
+	*p = append((*p)[max(len(*p)+1-keptReports, 0):], now-time.Duration(report.AskedAt))
+	delay := p.delay()
 	for _, process := range report.Processes {
 		if e := c.Of(process.Id); e.Process == process {
-			e.delay = sorted[timedReports*3/4] // one pause shows nothing
+			e.delay = delay
 		}
 	}
+}
+
+// delay takes a report for late only beside quicker ones both before and after it.
+// So a clock that drifts, or that stood still while its machine was paused, shows nothing.
+func (p punctuality) delay() time.Duration {
+	if len(p) < keptReports {
+		return 0 // at first it is busy with starting its nodes
+	}
+	var delays [timedReports]time.Duration
+	for i := range delays {
+		at := keptReports - timedReports + i
+		delays[i] = p[at] - max(slices.Min(p[:at+1]), slices.Min(p[at:]))
+	}
+	slices.Sort(delays[:])
+	return delays[timedReports*3/4] // one pause shows nothing
 }
 
 // MachineDelay is how late the warden of a node's machine has lately been. One that is silent while its nodes speak is only paused or gone.

@@ -272,14 +272,18 @@ func oneIf(condition bool) uint64 {
 }
 
 // unblemished is the distrust of a variant that neither holds the seat nor has had a finding.
-const unblemished = 1
+// Next comes one that has only been late on a machine which is measured slow, since that says nothing against it.
+const (
+	unblemished = 1
+	misplaced   = unblemished + 1
+)
 
 // distrust ranks a variant for a seat by how lately it had a finding. The trouble of the
 // seat's holder counts as the newest, but a holder that is in order has its own variant first.
-// Lateness on a machine that is measured slow says nothing of the variant.
 func (d *draft) distrust(seat int, variant string) uint64 {
+	of := func(e *wire.Ejection) bool { return e.Variant == variant }
 	against := func(e *wire.Ejection) bool {
-		return e.Variant == variant && !(e.Reason == wire.Ejection_LATE && d.onSlowMachine(e.Executor))
+		return of(e) && !(e.Reason == wire.Ejection_LATE && d.onSlowMachine(e.Executor))
 	}
 	holds := d.places[seat].Variant == variant
 	switch {
@@ -290,8 +294,11 @@ func (d *draft) distrust(seat int, variant string) uint64 {
 	}
 	for _, e := range slices.Backward(d.state.Ejections) {
 		if against(e) {
-			return unblemished + e.Serial
+			return misplaced + e.Serial
 		}
+	}
+	if holds || slices.ContainsFunc(d.entry.GetEjections(), of) || slices.ContainsFunc(d.state.Ejections, of) {
+		return misplaced
 	}
 	return unblemished
 }
