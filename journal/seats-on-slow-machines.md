@@ -24,7 +24,7 @@ The aim of fewer constants was missed: six went and twelve came, five of them fo
 
 ## Measuring a machine
 
-A warden stamps each report with the moment at which it was due. A monitor subtracts the quickest that it has seen, and takes the upper quartile of the last 16. That needs no new field, ignores distance and a single pause, and shows stutters, withheld cores and a queue on the way out.
+A warden stamps each report with the moment at which it was due. A monitor subtracts the quickest that it has seen ([since changed](bugs/TC5a-a-clock-made-a-machine-slow.md)), and takes the upper quartile of the last 16. That needs no new field, ignores distance and a single pause, and shows stutters, withheld cores and a queue on the way out.
 A machine is slow at three times the median machine's delay, and 5 ms. The reports are 91 ms apart, so that a control group's period of 100 ms cannot hide between them.
 
 | Rejected | Why |

@@ -6,8 +6,10 @@
 
 **Cause.** A warden's report was compared with the quickest ever seen, with a thousandth allowed for drift.
 
-**Fix.** It is compared with the three before it, and the allowance is gone. A step then touches three reports of sixteen, which the upper quartile ignores. A drift of 1% comes to 3 ms, and a machine is slow from 5.
+**Fix.** A report is late only beside quicker ones both before and after it, among the last 32. A drift or a step of any size then shows nothing, and the allowance is gone.
+To compare with only the three before it was tried first. That took a drift of 2% for slowness.
 
-**Cost.** A delay that never varies now passes for distance. Without a round trip, nothing tells it from a step of a clock. A clock that is 2% slow still makes its machine slow.
+**Cost.** A delay that stays, or only grows, now passes for a clock's. Without a round trip nothing tells them apart.
+In the simulator, a seat on a link with a fiftieth of the speed was ejected in three cases of the six that were compared, and now stays. Nothing is refused either way.
 
 **Test.** Two cases of `census.TestAMachinesDelayIsWhatItsWardenOftenAddsToItsQuickest` fail without the fix.

@@ -6,7 +6,9 @@
 
 **Cause.** Variants rank by their latest trouble, and the slow holder's was later than the lie.
 
-**Fix.** Lateness on a machine that is measured slow counts against no variant. No executor has a say in that measure.
+**Fix.** Lateness on a machine that is measured slow ranks a variant ahead of any with another finding. No executor has a say in that measure.
+
+**Wrong at first.** It counted for nothing, so the holder's own variant tied with the one in reserve. Four simulated cases then gave seats to a slow machine, refused requests, or went 8 s without three votes.
 
 **What remains (LIM4a).** From the liar's ejection until a seat is filled or moved, the slow seat is the second vote.
 With the fix, the simulator still refuses 500 to 1,500 requests in five seeds of six, about 2 s after three votes are back (`sim.TestALieJustAfterASeatsMachineHasSlowedCostsNoRefusal`).
