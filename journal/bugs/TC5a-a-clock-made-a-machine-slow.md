@@ -10,6 +10,6 @@
 To compare with only the three before it was tried first. That took a drift of 2% for slowness.
 
 **Cost.** A delay that stays, or only grows, now passes for a clock's. Without a round trip nothing tells them apart.
-In the simulator, a seat on a link with a fiftieth of the speed was ejected in three cases of the six that were compared, and now stays. Nothing is refused either way.
+In the simulator, a seat on a link with a fiftieth of the speed was ejected in three runs of six, and now stays. Nothing is refused either way.
 
 **Test.** Two cases of `census.TestAMachinesDelayIsWhatItsWardenOftenAddsToItsQuickest` fail without the fix.
