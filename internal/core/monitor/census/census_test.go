@@ -81,3 +81,23 @@ func TestASilentWardenMakesNoMachineSlowWhoseNodesSpeak(t *testing.T) {
 		t.Errorf("the delay is %v", delay)
 	}
 }
+
+// The reports that are due during a pause of the monitor, or of their link, all arrive at its end.
+func TestReportsThatQueueBehindOnePauseShowNoDelay(t *testing.T) {
+	const every, begins = 91 * time.Millisecond, 10 * time.Second
+	for pause := time.Duration(0); pause < 2*time.Second; pause += 50 * time.Millisecond {
+		c := New()
+		for due := time.Duration(0); due < 2*begins; due += every {
+			report := &wire.Processes{AskedAt: int64(due), Processes: []*wire.Process{{Id: "e1"}}}
+			arrives := due
+			if due >= begins {
+				arrives = max(due, begins+pause)
+			}
+			c.Watch(report)
+			c.Time("w1", report, arrives)
+			if delay := c.MachineDelay("e1"); delay != 0 {
+				t.Fatalf("after a pause of %v the delay is %v", pause, delay)
+			}
+		}
+	}
+}

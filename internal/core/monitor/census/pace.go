@@ -15,6 +15,8 @@ const (
 	// timedReports is about a second and a half of them. They are compared with as many more.
 	timedReports = 16
 	keptReports  = 2 * timedReports
+	// One that took queuedBy less than the one before, over half the time between them, has only queued behind that.
+	queuedBy = 50 * time.Millisecond
 
 	// StallTicks is the least silence of an executor that counts as a stall.
 	StallTicks = node.Second / 2
@@ -47,7 +49,9 @@ func (p punctuality) delay() time.Duration {
 	var delays [timedReports]time.Duration
 	for i := range delays {
 		at := keptReports - timedReports + i
-		delays[i] = p[at] - max(slices.Min(p[:at+1]), slices.Min(p[at:]))
+		if p[at-1]-p[at] < queuedBy {
+			delays[i] = p[at] - max(slices.Min(p[:at+1]), slices.Min(p[at:]))
+		}
 	}
 	slices.Sort(delays[:])
 	return delays[timedReports*3/4] // one pause shows nothing
