@@ -85,9 +85,10 @@ func TestASilentWardenMakesNoMachineSlowWhoseNodesSpeak(t *testing.T) {
 // The reports that are due during a pause of the monitor, or of their link, all arrive at its end.
 func TestReportsThatQueueBehindOnePauseShowNoDelay(t *testing.T) {
 	const every, begins = 91 * time.Millisecond, 10 * time.Second
+	gaps := []time.Duration{every, every / 3, every - every/3} // a warden also reports when a process starts or ends
 	for pause := time.Duration(0); pause < 2*time.Second; pause += 50 * time.Millisecond {
 		c := New()
-		for due := time.Duration(0); due < 2*begins; due += every {
+		for i, due := 0, time.Duration(0); due < 2*begins; i, due = i+1, due+gaps[i%len(gaps)] {
 			report := &wire.Processes{AskedAt: int64(due), Processes: []*wire.Process{{Id: "e1"}}}
 			arrives := due
 			if due >= begins {

@@ -15,8 +15,6 @@ const (
 	// timedReports is about a second and a half of them. They are compared with as many more.
 	timedReports = 16
 	keptReports  = 2 * timedReports
-	// One that took queuedBy less than the one before, over half the time between them, has only queued behind that.
-	queuedBy = 50 * time.Millisecond
 
 	// StallTicks is the least silence of an executor that counts as a stall.
 	StallTicks = node.Second / 2
@@ -25,13 +23,16 @@ const (
 	stallMemory  = 20 * node.Second
 )
 
-// punctuality has the differences between arrival and stamp of a warden's latest reports on its present link, oldest first.
-type punctuality []time.Duration
+// punctuality has a warden's latest reports on its present link, oldest first.
+type punctuality []timing
+
+// timing is a report's stamp and its arrival, each by its own clock.
+type timing struct{ due, came time.Duration }
 
 // Time notes when a warden's report came, by the monitor's monotonic clock.
 func (c *Census) Time(warden string, report *wire.Processes, now time.Duration) {
 	p := &c.Of(warden).punctuality
-	*p = append((*p)[max(len(*p)+1-keptReports, 0):], now-time.Duration(report.AskedAt))
+	*p = append((*p)[max(len(*p)+1-keptReports, 0):], timing{time.Duration(report.AskedAt), now})
 	delay := p.delay()
 	for _, process := range report.Processes {
 		if e := c.Of(process.Id); e.Process == process {
@@ -46,11 +47,16 @@ func (p punctuality) delay() time.Duration {
 	if len(p) < keptReports {
 		return 0 // at first it is busy with starting its nodes
 	}
+	var took [keptReports]time.Duration
+	for i, report := range p {
+		took[i] = report.came - report.due
+	}
 	var delays [timedReports]time.Duration
 	for i := range delays {
 		at := keptReports - timedReports + i
-		if p[at-1]-p[at] < queuedBy {
-			delays[i] = p[at] - max(slices.Min(p[:at+1]), slices.Min(p[at:]))
+		// Those that queue behind one pause arrive together, and only the first of them counts.
+		if queued := 2*(p[at].came-p[at-1].came) <= p[at].due-p[at-1].due; !queued {
+			delays[i] = took[at] - max(slices.Min(took[:at+1]), slices.Min(took[at:]))
 		}
 	}
 	slices.Sort(delays[:])
