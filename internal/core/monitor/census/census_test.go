@@ -31,10 +31,12 @@ func TestAMachinesDelayIsWhatItsWardenOftenAddsToItsQuickest(t *testing.T) {
 		took func(report int) time.Duration
 		want time.Duration
 	}{
-		"far away":       {func(int) time.Duration { return 150 * ms }, 0},
-		"a slower clock": {func(i int) time.Duration { return time.Duration(i) * every / 5000 }, 0},
-		"one pause":      {func(i int) time.Duration { return time.Duration(i/998) * 300 * ms }, 0},
-		"stutters":       {func(i int) time.Duration { return time.Duration(i%3/2) * 40 * ms }, 40 * ms},
+		"far away":                {func(int) time.Duration { return 150 * ms }, 0},
+		"a slower clock":          {func(i int) time.Duration { return time.Duration(i) * every / 5000 }, 0},
+		"a clock that is 1% slow": {func(i int) time.Duration { return time.Duration(i) * every / 100 }, 0},
+		"a pause with its clock":  {func(i int) time.Duration { return time.Duration(i/990) * time.Second }, 0},
+		"one pause":               {func(i int) time.Duration { return time.Duration(i/998) * 300 * ms }, 0},
+		"stutters":                {func(i int) time.Duration { return time.Duration(i%3/2) * 40 * ms }, 40 * ms},
 	} {
 		c := New()
 		for i := range 1000 {
@@ -77,5 +79,26 @@ func TestASilentWardenMakesNoMachineSlowWhoseNodesSpeak(t *testing.T) {
 	c.Hear(executor, new(wire.Status))
 	if delay := c.MachineDelay("e1"); delay != 0 {
 		t.Errorf("the delay is %v", delay)
+	}
+}
+
+// The reports that are due during a pause of the monitor, or of their link, all arrive at its end.
+func TestReportsThatQueueBehindOnePauseShowNoDelay(t *testing.T) {
+	const every, begins = 91 * time.Millisecond, 10 * time.Second
+	gaps := []time.Duration{every, every / 3, every - every/3} // a warden also reports when a process starts or ends
+	for pause := time.Duration(0); pause < 2*time.Second; pause += 50 * time.Millisecond {
+		c := New()
+		for i, due := 0, time.Duration(0); due < 2*begins; i, due = i+1, due+gaps[i%len(gaps)] {
+			report := &wire.Processes{AskedAt: int64(due), Processes: []*wire.Process{{Id: "e1"}}}
+			arrives := due
+			if due >= begins {
+				arrives = max(due, begins+pause)
+			}
+			c.Watch(report)
+			c.Time("w1", report, arrives)
+			if delay := c.MachineDelay("e1"); delay != 0 {
+				t.Fatalf("after a pause of %v the delay is %v", pause, delay)
+			}
+		}
 	}
 }

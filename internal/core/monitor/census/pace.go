@@ -9,13 +9,12 @@ import (
 )
 
 // A warden stamps each report with the moment at which it was due. How much later than its quickest they arrive shows
-// a machine that stutters, lacks processor time or has a queue on its link, but not one that is only far away. No executor has a say.
+// a machine that stutters, lacks processor time or has queues on its link, but not one that is only far away. No executor has a say.
 
 const (
-	// timedReports is about a second and a half of them.
+	// timedReports is about a second and a half of them. They are compared with as many more.
 	timedReports = 16
-	// Two sound clocks drift apart by less than one part in mostDrift.
-	mostDrift = 1000
+	keptReports  = 2 * timedReports
 
 	// StallTicks is the least silence of an executor that counts as a stall.
 	StallTicks = node.Second / 2
@@ -24,35 +23,44 @@ const (
 	stallMemory  = 20 * node.Second
 )
 
-// punctuality is that of one warden's reports on its present link.
-type punctuality struct {
-	// quickest is the least difference between an arrival and its stamp, as of timedAt.
-	quickest, timedAt time.Duration
-	delays            [timedReports]time.Duration
-	count             int
-}
+// punctuality has a warden's latest reports on its present link, oldest first.
+type punctuality []timing
+
+// timing is a report's stamp and its arrival, each by its own clock.
+type timing struct{ due, came time.Duration }
 
 // Time notes when a warden's report came, by the monitor's monotonic clock.
 func (c *Census) Time(warden string, report *wire.Processes, now time.Duration) {
 	p := &c.Of(warden).punctuality
-	took := now - time.Duration(report.AskedAt)
-	p.quickest = min(p.quickest+(now-p.timedAt)/mostDrift, took)
-	if p.count == 0 {
-		p.quickest = took
-	}
-	p.timedAt = now
-	p.delays[p.count%timedReports] = took - p.quickest
-	p.count++
-	var sorted [timedReports]time.Duration
-	if p.count >= 2*timedReports { // at first it is busy with starting its nodes
-		sorted = p.delays
-	}
-	slices.Sort(sorted[:])
+	*p = append((*p)[max(len(*p)+1-keptReports, 0):], timing{time.Duration(report.AskedAt), now})
+	delay := p.delay()
 	for _, process := range report.Processes {
 		if e := c.Of(process.Id); e.Process == process {
-			e.delay = sorted[timedReports*3/4] // one pause shows nothing
+			e.delay = delay
 		}
 	}
+}
+
+// delay takes a report for late only beside quicker ones both before and after it.
+// So a clock that drifts, or that stood still while its machine was paused, shows nothing.
+func (p punctuality) delay() time.Duration {
+	if len(p) < keptReports {
+		return 0 // at first it is busy with starting its nodes
+	}
+	var took [keptReports]time.Duration
+	for i, report := range p {
+		took[i] = report.came - report.due
+	}
+	var delays [timedReports]time.Duration
+	for i := range delays {
+		at := keptReports - timedReports + i
+		// Those that queue behind one pause arrive together, and only the first of them counts.
+		if queued := 2*(p[at].came-p[at-1].came) <= p[at].due-p[at-1].due; !queued {
+			delays[i] = took[at] - max(slices.Min(took[:at+1]), slices.Min(took[at:]))
+		}
+	}
+	slices.Sort(delays[:])
+	return delays[timedReports*3/4] // one pause shows nothing
 }
 
 // MachineDelay is how late the warden of a node's machine has lately been. One that is silent while its nodes speak is only paused or gone.

@@ -243,8 +243,10 @@ func (d *draft) drawbacks(candidate *wire.Seat) []uint64 {
 		oneIf(slices.ContainsFunc(named, sameVariant)),
 		d.distrust(seat, candidate.Variant),
 		oneIf(d.state.Doubts(candidate.Executor)),
-		oneIf(d.lagsOn(machine)),
+		oneIf(d.lagsBeside(candidate.Executor, d.machineOf)),
 		oneIf(avoidedMachine || exposure >= everySeat),
+		oneIf(exposure >= wire.SeatCount),
+		oneIf(d.lagsBeside(candidate.Executor, d.siteOf)),
 		uint64(exposure),
 		uint64(bits.Len64(uint64(d.census.MachineDelay(candidate.Executor) / node.Tick))),
 		d.state.Certified - candidate.Base,
@@ -270,23 +272,33 @@ func oneIf(condition bool) uint64 {
 }
 
 // unblemished is the distrust of a variant that neither holds the seat nor has had a finding.
-const unblemished = 1
+// Next comes one that has only been late on a machine which is measured slow, since that says nothing against it.
+const (
+	unblemished = 1
+	misplaced   = unblemished + 1
+)
 
 // distrust ranks a variant for a seat by how lately it had a finding. The trouble of the
 // seat's holder counts as the newest, but a holder that is in order has its own variant first.
 func (d *draft) distrust(seat int, variant string) uint64 {
-	against := func(e *wire.Ejection) bool { return e.Variant == variant }
+	of := func(e *wire.Ejection) bool { return e.Variant == variant }
+	against := func(e *wire.Ejection) bool {
+		return of(e) && !(e.Reason == wire.Ejection_LATE && d.onSlowMachine(e.Executor))
+	}
 	holds := d.places[seat].Variant == variant
 	switch {
-	case holds && d.inTrouble(seat), slices.ContainsFunc(d.entry.GetEjections(), against):
+	case holds && d.inTrouble(seat) && !d.onSlowMachine(d.places[seat].Executor), slices.ContainsFunc(d.entry.GetEjections(), against):
 		return math.MaxUint64
-	case holds:
+	case holds && !d.inTrouble(seat):
 		return 0
 	}
 	for _, e := range slices.Backward(d.state.Ejections) {
 		if against(e) {
-			return unblemished + e.Serial
+			return misplaced + e.Serial
 		}
+	}
+	if holds || slices.ContainsFunc(d.entry.GetEjections(), of) || slices.ContainsFunc(d.state.Ejections, of) {
+		return misplaced
 	}
 	return unblemished
 }
