@@ -250,3 +250,16 @@ The 815 ms came on a quiet host, and is not traced. Single stalls of that size w
 | 4d03f6f0 | 19, 18, 19 | 4.4, 4.2, 4.2 | 8.1, 7.6, 7.6 | 215, 196, 277 | 19.6, 19.2, 19.3 | 0.1, 0.0, 0.0 |
 
 The aim of 10 ms is missed. [What stands in the way](a-beat-that-follows-the-cell.md#what-stands-in-the-way) has the measurements.
+
+## The cost of the fixes at the limits
+
+`ingest` ran alternately on 68d39290 and 98fcb67a, on 32 cores whose host withheld 18 to 23% of the time. The first pair ran out of its 200 s.
+
+| Seeds 4422 and 4423 | Before | After |
+|---|---|---|
+| Worst window, in ms | 317, 106 | 344, 144 |
+| Median write, in ms | 57, 23 | 31, 31 |
+| Cores | 18.2, 18.9 | 18.1, 18.4 |
+| Memory, in GB | 25.0, 24.9 | 24.0, 23.8 |
+
+No run had a refusal or a wrong answer. The fixes cost no processor time. Both worst windows were longer, but two pairs on so busy a host cannot say whether that is their doing.

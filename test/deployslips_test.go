@@ -200,13 +200,13 @@ func TestAStaleCopyOfTheFolderUndoesNoSetting(t *testing.T) {
 			})
 		}
 	}
-	f.settings = ofFewNodes + "rated_load = 7000"
+	f.settings = ofFewNodes + "rated_load = 7000\nrotate_every = '0s'\nexecutor_memory = '300 MiB'"
 	f.must(f.deployCommand("deployment", "--apply").Run())
 	expectRating(7000)
 
 	// Neither an edit nor any number of runs makes the copy the later one.
 	f.stopWardens()
-	f.settings = ofFewNodes + "rated_load = 6000"
+	f.settings = ofFewNodes + "rated_load = 6000\nrotate_every = '12h'\nexecutor_memory = '256 MiB'"
 	for range 3 {
 		f.must(f.deployCommand("copy").Run())
 	}

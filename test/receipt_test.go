@@ -63,16 +63,17 @@ func TestAReceiptProvesADeposit(t *testing.T) {
 
 func TestAReceiptCoversPathsThatNoRequestCanName(t *testing.T) {
 	t.Parallel()
-	c := startCellOfUsers(t, append([]string{"--gateways", "1"}, smallCell...)...)
+	c := startCellOfUsers(t, append([]string{"--cells", "2", "--gateways", "1"}, smallCell...)...)
+	c.admin.run("mkdir", "--cell", "cell-1", "/deeds")
 	local, receipt := t.TempDir(), filepath.Join(t.TempDir(), "receipt")
 	root, err := os.OpenRoot(local)
 	setUp(t, err)
 	defer root.Close()
 	long := strings.Repeat(strings.Repeat("n", 250)+"/", 17)
 	setUp(t, errors.Join(root.MkdirAll(long, 0o755), root.WriteFile(long+"page", []byte("text"), 0o644)))
-	c.admin.run("put", local, "/deeds", "--receipt", receipt)
+	c.admin.run("put", local, "/deeds/1871", "--receipt", receipt)
 	printed, err := runAs("", "evidence", receipt, "--authority", filepath.Join(filepath.Dir(c.user("ada", 1000).config), "authority.pem"))
-	if err != nil || !strings.Contains(printed, "proven: /deeds/"+long+"page, 4 bytes") {
+	if err != nil || !strings.Contains(printed, "proven: /deeds/1871/"+long+"page, 4 bytes") {
 		t.Errorf("%v: %.1000s", err, printed)
 	}
 }

@@ -56,7 +56,7 @@ func saveReceipt(in *invocation, r *report, file, remote string, sent *evidence.
 	}
 	var waiting unsettled
 	take := func(awaitsLocks bool) error {
-		waiting = unsettled{in: in}
+		waiting = unsettled{in: in, cell: meta.CellOf(top.Inode)}
 		return writeWhole(file, func(to io.Writer) error {
 			compare, unproven := sent.Compare(whole)
 			err := evidence.TakeReceipt(in.ctx, in.Client, trust, top.Inode, whole, to, func(d *evidence.Deposited) {
@@ -89,6 +89,7 @@ func saveReceipt(in *invocation, r *report, file, remote string, sent *evidence.
 // unsettled counts the files of a receipt that a vault has yet to lock, wherever that vault is.
 type unsettled struct {
 	in    *invocation
+	cell  int
 	files int
 	// longest is the settling time of the slowest of their vaults.
 	longest time.Duration
@@ -104,7 +105,7 @@ func (u *unsettled) add(d *evidence.Deposited) {
 	}
 	if directory := path.Dir(d.Path); directory != u.directory && directory != "/" { // the root is no vault
 		u.directory = directory
-		request := &meta.Request{Op: meta.OpUsage, At: d.Directory}
+		request := &meta.Request{Op: meta.OpUsage, At: meta.InCell(u.cell, d.Directory)}
 		if d.Directory == 0 {
 			request.Path = directory
 		}

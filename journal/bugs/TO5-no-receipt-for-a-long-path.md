@@ -8,4 +8,6 @@
 
 **Fix.** One that no path can reach is named by the inode that its parent's signed page shows. All other reads are as before, so earlier receipts are still accepted. The error quotes the path.
 
+**Attacked.** The first fix asked the first cell for that inode's vault, and so failed in any other (UA5).
+
 **Test.** `test.TestAReceiptCoversPathsThatNoRequestCanName`.

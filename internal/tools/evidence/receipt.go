@@ -47,7 +47,7 @@ type Deposited struct {
 	RetainMode  string    `json:"retain_mode,omitempty"`
 	RetainUntil time.Time `json:"retain_until,omitzero"`
 	Holds       []string  `json:"holds,omitempty"`
-	// Directory is the number of the one that it is in, if no path can reach that.
+	// Directory is the cell's own number of the one that it is in, if no path can reach that.
 	Directory uint64 `json:"-"`
 }
 
