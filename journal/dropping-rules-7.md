@@ -56,3 +56,5 @@ Many tests ran under rules 7 only because every file with two links was locked i
 Random runs no longer reach `OVERLOADED` for want of retry units, since rules 8 have spare ones. The tests of limits do.
 
 One trap: the client's cache passed on every request that "needs newer rules than 7", which was how it left out the flags that it does not heed. It now names those flags.
+
+The known issue AU2, that a refused client of 0.6.0 does not say why, went with that release. Its fault lay in that client.
