@@ -256,10 +256,10 @@ func TestACellThatIsAwayIsNotTakenForBadFiles(t *testing.T) {
 	r.shell(fmt.Sprintf("yes deed | head -c %d > f", blob.LargeBytes+1))
 	r.put("f", "/f")
 	for answers := range 2 {
-		r.cell.Decide(nil)
 		r.become(gatewaytest.Admin)
 		r.withholdSaltAfter(answers)
 		found, _, err := r.verify(Verification{}, "/")
+		r.cell.Decide(nil) // the history asks for the store too
 		if err == nil || len(found) > 0 || r.knownBad() > 0 {
 			t.Errorf("after %d answers: got %q, %v", answers, found, err)
 		}
