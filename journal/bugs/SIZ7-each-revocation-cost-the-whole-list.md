@@ -23,3 +23,5 @@ The first row was meant to have brief histories too. A slip had taken every gate
 **Cost.** Each monitor keeps maps of the list. `History` has a new field, which no gateway of 0.7.0 is sent.
 
 **Test.** `monitor.TestARevocationSendsNobodyTheWholeList`, `gateway.TestARevocationJudgesNoConnectionOfAnotherName`, `revocation.TestARevocationCostsNoPassOverTheList` and `voter.TestRevocationsAreAddedOnlyToTheListThatTheyFollow`.
+
+**A slip in the fix.** Each order indexed anew those that waited for the same round. `TestRevocationsOfExpiredCertificatesMakeRoom`, which gives 10,000 at once, took 143 s in place of 7. That index is now kept too.

@@ -17,6 +17,8 @@ type Index struct {
 	// expiries has each entry's latest, or whoever revoked it again with an early one would undo the revocation. None is before earliest.
 	expiries map[string]int64
 	earliest int64
+	// pending is that of the entries which wait for their round.
+	pending *Index
 }
 
 // Extends reports whether a list begins with another. Lists never change in place, so that is quick for one that was appended to.

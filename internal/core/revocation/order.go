@@ -1,6 +1,7 @@
 package revocation
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"strings"
@@ -25,7 +26,8 @@ func (x *Index) Order(pending []string, entry, administrator string) (added []st
 	subject, _, isLapse := strings.Cut(entry, "@")
 	var barred, lapses bool
 	orders := 0
-	for _, part := range []*Index{x, new(Index).Follow(pending)} {
+	x.pending = cmp.Or(x.pending, new(Index))
+	for _, part := range []*Index{x, x.pending.Follow(pending)} {
 		if part.Has(entry) {
 			return nil, nil
 		}
