@@ -58,3 +58,8 @@ Random runs no longer reach `OVERLOADED` for want of retry units, since rules 8 
 One trap: the client's cache passed on every request that "needs newer rules than 7", which was how it left out the flags that it does not heed. It now names those flags.
 
 The known issue AU2, that a refused client of 0.6.0 does not say why, went with that release. Its fault lay in that client.
+
+## One deletion was wrong
+
+A comment said that 0.6.0 heeds no limit on the size of a checkpoint's part, so the allowance for whole parts went. But the comment was written before 0.7.0 was named, and that release heeds none either.
+A new standby on a crowded link would have dropped every part from an old peer. A second reader found it, and the code and its test are back.

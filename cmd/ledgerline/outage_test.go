@@ -15,7 +15,7 @@ import (
 
 // Each outage begins with the first request of some kind, and outlasts the patience of an ordinary command.
 func TestLongJobsOutlastAnOutage(t *testing.T) {
-	const outage = 5 * time.Second
+	const outage = 10 * time.Second
 	local := t.TempDir()
 	must(0, os.WriteFile(filepath.Join(local, "file"), []byte("text"), 0o644))
 	isAny := func(meta.Call) bool { return true }
@@ -25,6 +25,9 @@ func TestLongJobsOutlastAnOutage(t *testing.T) {
 		fate   gatewaytest.Fate
 	}{
 		{"find /tree", isAny, gatewaytest.NoMajority},
+		{"du /tree", isAny, gatewaytest.NoMajority},
+		{"get /tree " + filepath.Join(t.TempDir(), "copy"), isAny, gatewaytest.NoMajority},
+		{"verify /tree", isAny, gatewaytest.NoMajority},
 		{"put " + local + " /again", isAny, gatewaytest.Overloaded},
 		{"collect --sweep", func(c meta.Call) bool { return c.Op == meta.OpStat && c.At > meta.Root }, gatewaytest.NoMajority},
 		{"rm -r /tree", func(c meta.Call) bool { return c.Op == meta.OpUnlink }, gatewaytest.Doubted},

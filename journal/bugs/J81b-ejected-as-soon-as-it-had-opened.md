@@ -1,6 +1,6 @@
 # J81b: holders were ejected as soon as they had opened their stores
 
-**Found by** a tester, with [twelve cells at full size](../twelve-cells-through-faults.md) on 68d39290. No release had this cause.
+**Found by** independent testing of [twelve cells at full size](../twelve-cells-through-faults.md) on 68d39290. No release had this cause.
 
 **How it showed.** Sixteen healthy holders were ejected as late after three power cuts of every server. The monitors' logs kept eleven of those.
 Ten came within 0.4 s **after** the holder's `store opened`, and each of the ten was then restarted, and opened its store again for 4 to 9 s.

@@ -1,6 +1,6 @@
 # K40a: the first challenger came from the site whose disks were slow
 
-**Found by** a tester, with [twelve cells at full size](../twelve-cells-through-faults.md) on 68d39290.
+**Found by** independent testing of [twelve cells at full size](../twelve-cells-through-faults.md) on 68d39290.
 
 **How it showed.** With all of a site's disks slow, three votes were missing for 7.1 and 9.2 s, and one cell refused 9,962 requests.
 In that cell the first challenger was as slow as the holder, the rival came a second later, and the seat moved 3.3 s after the first was named.

@@ -1,6 +1,6 @@
 # TC5a: a clock that paused or drifted made its machine slow
 
-**Found by** a tester's reading of 68d39290. No release had it.
+**Found by** an independent reading of 68d39290. No release had it.
 
 **How it showed.** In a unit test only. A pause of 1 s with the clock left a delay of a second, which fell by a thousandth of the time. A clock that was 1% slow had 0.9 s after 100 s.
 

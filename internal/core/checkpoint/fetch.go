@@ -255,13 +255,17 @@ func (mgr *Manager) receivePart(from string, part *wire.CheckpointPart) {
 		return
 	}
 	d := f.pending[i]
-	// One of another size may answer an earlier request.
-	if part.Statement != nil && uint64(len(part.Data)) != min(part.Size-part.Offset, uint64(d.asked)) {
+	// One of another size may answer an earlier request. Release 0.7.0 heeds no limit, and sends a whole part.
+	fills := func(limit int) bool { return uint64(len(part.Data)) == min(part.Size-part.Offset, uint64(limit)) }
+	if part.Statement != nil && !fills(d.asked) && !fills(mgr.partBytes) {
 		return
 	}
 	verdict := mgr.judgePart(d, part)
-	if d.isRetry && (verdict == partial || verdict == complete) {
-		f.lateRetries = 0
+	if verdict == partial || verdict == complete {
+		if d.isRetry {
+			f.lateRetries = 0
+		}
+		mgr.pay(from, max(len(part.Data)-d.asked, 0))
 	}
 	d.isRetry = false
 	switch verdict {

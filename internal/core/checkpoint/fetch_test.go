@@ -110,14 +110,17 @@ func (b *pacedBench) run(serve func(peer string) (node.Ticks, bool)) node.Ticks 
 
 func prompt(string) (node.Ticks, bool) { return 0, true }
 
+// Release 0.7.0 heeds no limit, so its parts are paid for afterwards.
 func TestOldCheckpointsKeepToTheBudgetWhileLinksAreCrowded(t *testing.T) {
 	const missed = 20
-	b := newPacedBench(missed, "a1", "b1")
-	b.manager.view.Crowded = true
-	took := b.run(prompt)
-	allowed := b.manager.budget.Over(took)
-	if allowed < (missed-2)<<20 || allowed > (missed+1)<<20 || b.largest > 8<<10 || b.manager.avoided("a1") > 0 {
-		t.Errorf("it took %v, with parts of up to %d bytes", took.Duration(), b.largest)
+	for _, heeds := range []bool{true, false} {
+		b := newPacedBench(missed, "a1", "b1")
+		b.manager.view.Crowded = true
+		took := b.run(func(string) (node.Ticks, bool) { return 0, heeds })
+		allowed := b.manager.budget.Over(took)
+		if allowed < (missed-2)<<20 || allowed > (missed+1)<<20 || heeds && b.largest > 8<<10 || b.manager.avoided("a1") > 0 {
+			t.Errorf("it took %v, with parts of up to %d bytes", took.Duration(), b.largest)
+		}
 	}
 }
 
