@@ -42,7 +42,6 @@ The cell served throughout, lost nothing, and was healthy once the first warden 
 ### Clients of 0.6.0
 
 They speak as those of 0.7.0 do, so no gateway can refuse them without refusing those too. They are unsupported, and the upgrade's steps say so.
-A mount no longer looks for another that has patched its part, which only one of 0.6.0 could do.
 
 ## Tests
 
@@ -59,7 +58,10 @@ One trap: the client's cache passed on every request that "needs newer rules tha
 
 The known issue AU2, that a refused client of 0.6.0 does not say why, went with that release. Its fault lay in that client.
 
-## One deletion was wrong
+## Two deletions were wrong
 
 A comment said that 0.6.0 heeds no limit on the size of a checkpoint's part, so the allowance for whole parts went. But the comment was written before 0.7.0 was named, and that release heeds none either.
 A new standby on a crowded link would have dropped every part from an old peer. A second reader found it, and the code and its test are back.
+
+A reading of all the other deletions against 1270936f found one more. A mount looks for another that has patched its part, which was thought to need 0.6.0. But a mount of 0.7.0 can do it too, by CLI1, and a vault would then lock the mixture.
+That code is back as it was. No test sets that scene with a mount of 0.7.0. The variants' deletions were not read, and rest on the tests that go back to that release.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ledgerline/client"
+	"ledgerline/internal/front/mount/contents"
 	"ledgerline/meta"
 )
 
@@ -164,7 +165,7 @@ func (fs *filesystem) sayWhole(h *handle) error {
 	if h.node.deposit.told == asWhole {
 		return nil
 	}
-	err := fs.tell(h, asWhole, func(attr meta.Attr) error {
+	err := fs.tell(h, asWhole, h.progress.hasSaved, func(attr meta.Attr) error {
 		_, err := fs.through(h, meta.Request{Op: meta.OpSetAttr, Flags: meta.Whole, IfVersion: attr.Version, As: h.user})
 		return err
 	})
@@ -175,14 +176,27 @@ func (fs *filesystem) sayWhole(h *handle) error {
 }
 
 func (fs *filesystem) sayPart(h *handle) error {
-	return fs.tell(h, asPart, func(attr meta.Attr) error {
+	isOwn := func(attr meta.Attr) bool { return h.progress.hasSaved(attr) || fs.buildsOnPart(h, attr) }
+	return fs.tell(h, asPart, isOwn, func(attr meta.Attr) error {
 		_, err := fs.through(h, meta.Request{Op: meta.OpSetAttr, Flags: meta.Abandon | meta.Resume, IfVersion: attr.Version, As: h.user})
 		return err
 	})
 }
 
+// buildsOnPart reports whether another client has only patched or extended a writer's part, while that writer had it open.
+// A mount of 0.7.0 can do that. Once the writer's session has ended, the other has taken over.
+func (fs *filesystem) buildsOnPart(h *handle, attr meta.Attr) bool {
+	if len(h.progress.saved) == 0 || h.hasClosedWell() || h.hasLapsed() || h.mayBeLost() || isHidden(&attr) {
+		return false
+	}
+	own := h.progress.saved[0]
+	part := &meta.Attr{Size: own.Size, Digest: own.Digest, Locator: own.Locator}
+	history, _ := contents.HistoryOf(fs.store, &attr) // it then reaches back to nothing
+	return history.ReachesBackTo(part) && !history.Rewrites(part, &attr)
+}
+
 // tell gives a verdict on the file's present version, for as long as that has contents which the writer may judge.
-func (fs *filesystem) tell(h *handle, v verdict, send func(meta.Attr) error) error {
+func (fs *filesystem) tell(h *handle, v verdict, isOwn func(meta.Attr) bool, send func(meta.Attr) error) error {
 	n := h.node
 	var err error
 	if n.deposit.told == unsure {
@@ -196,7 +210,7 @@ func (fs *filesystem) tell(h *handle, v verdict, send func(meta.Attr) error) err
 	}
 	for range maxCommits {
 		attr := n.stored()
-		if !h.progress.hasSaved(attr) {
+		if !isOwn(attr) {
 			return nil
 		}
 		err = send(attr)
